@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.tablelog</groupId>
+    <artifactId>tablelog-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>tablelog-cli</artifactId>
+  <description>The tablelog command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-data</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-simulator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,79 @@
+package io.tablelog.storage;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A thread-safe store of immutable byte strings. Operations on one key are linearizable, and no
+ * reader sees a partially written object.
+ *
+ * <p>Methods do not throw: their futures fail with {@link StorageException}. An error is never
+ * reported as an absent object. A key that violates {@link ObjectKeys} is a permanent error.
+ *
+ * <p>{@code get}, {@code getRange}, {@code head}, {@code createIfAbsent} and {@code put} make one
+ * attempt with a timeout, so that the caller controls retries and hedging. The other operations
+ * retry transient errors. Callers must not modify an array while a write of it is in progress.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** Reads a whole object. The result is empty only if the store confirmed that it is absent. */
+  CompletableFuture<Optional<StoredObject>> get(String key);
+
+  /**
+   * Reads {@code length} bytes from {@code offset}, or fewer if the object ends first. Fails with
+   * {@link ObjectNotFoundException} if the object is absent.
+   */
+  CompletableFuture<byte[]> getRange(String key, long offset, int length);
+
+  /** Reads an object's size and modification time. The result is empty if it is absent. */
+  CompletableFuture<Optional<ObjectInfo>> head(String key);
+
+  /**
+   * Atomically creates an object unless the key exists. Sends one request. Transient errors give
+   * {@link CreateResult#UNKNOWN}; permanent errors, such as denied access, fail the future.
+   */
+  CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes);
+
+  /** Creates or replaces an object. After a retryable failure, the write may still take effect. */
+  CompletableFuture<Void> put(String key, byte[] bytes);
+
+  /** Creates or replaces an object with the content of the local file {@code source}. */
+  CompletableFuture<Void> uploadFile(String key, Path source);
+
+  /**
+   * Writes an object to the local file {@code target}, replacing it. The parent directory must
+   * exist. Fails with {@link ObjectNotFoundException} if the object is absent.
+   */
+  CompletableFuture<Void> downloadFile(String key, Path target);
+
+  /** Deletes any number of keys, not atomically. Absent keys are ignored. */
+  CompletableFuture<Void> delete(List<String> keys);
+
+  /**
+   * Lists one page of the keys that start with {@code prefix}, at any depth, in {@link
+   * ObjectKeys#ORDER}.
+   *
+   * @param startAfter the last key of the previous page, or {@code ""} for the first page
+   */
+  CompletableFuture<ListPage> list(String prefix, String startAfter);
+
+  /**
+   * Lists the sorted names, without slashes, of the immediate child directories that contain at
+   * least one object.
+   *
+   * @param prefix a directory, with or without a trailing slash, or {@code ""} for the root
+   */
+  CompletableFuture<List<String>> listDirectories(String prefix);
+
+  /**
+   * Returns the absolute path or the URI of a key or prefix, without I/O.
+   *
+   * @throws StorageException if {@code key} is invalid
+   */
+  String getLocation(String key);
+
+  /** Releases threads and connections. Operations in progress may fail. */
+  @Override
+  void close();
+}

@@ -1,0 +1,89 @@
+package io.tablelog.storage;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A view of one directory of another store, with keys relative to that directory. The underlying
+ * store validates the keys. Closing the view does not close the underlying store.
+ */
+public final class PrefixedObjectStore implements ObjectStore {
+  private final ObjectStore store;
+  private final String directory;
+
+  /** Creates a view of the directory {@code prefix}, with or without a trailing slash. */
+  public PrefixedObjectStore(ObjectStore store, String prefix) {
+    this.store = store;
+    this.directory = ObjectKeys.toDirectoryPrefix(prefix);
+  }
+
+  @Override
+  public CompletableFuture<Optional<StoredObject>> get(String key) {
+    return store.get(directory + key);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
+    return store.getRange(directory + key, offset, length);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
+    return store.head(directory + key).thenApply(info -> info.map(this::removePrefix));
+  }
+
+  @Override
+  public CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes) {
+    return store.createIfAbsent(directory + key, bytes);
+  }
+
+  @Override
+  public CompletableFuture<Void> put(String key, byte[] bytes) {
+    return store.put(directory + key, bytes);
+  }
+
+  @Override
+  public CompletableFuture<Void> uploadFile(String key, Path source) {
+    return store.uploadFile(directory + key, source);
+  }
+
+  @Override
+  public CompletableFuture<Void> downloadFile(String key, Path target) {
+    return store.downloadFile(directory + key, target);
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(List<String> keys) {
+    return store.delete(keys.stream().map(key -> directory + key).toList());
+  }
+
+  @Override
+  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
+    return store
+        .list(directory + prefix, startAfter.isEmpty() ? "" : directory + startAfter)
+        .thenApply(
+            page ->
+                new ListPage(
+                    page.objects().stream().map(this::removePrefix).toList(), page.truncated()));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listDirectories(String prefix) {
+    return store.listDirectories(directory + prefix);
+  }
+
+  @Override
+  public String getLocation(String key) {
+    return store.getLocation(directory + key);
+  }
+
+  @Override
+  public void close() {}
+
+  private ObjectInfo removePrefix(ObjectInfo info) {
+    return new ObjectInfo(
+        info.key().substring(directory.length()), info.byteCount(), info.lastModified());
+  }
+}
