@@ -1,0 +1,80 @@
+package io.tablelog.core.runtime;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** The scheduler of a real process. Its threads are daemons, shared by all users in the JVM. */
+public final class SystemScheduler implements Scheduler {
+  private static final SystemScheduler INSTANCE = new SystemScheduler();
+
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
+  private final Executor foreground = createPool("task", 1);
+  private final Executor background = createPool("background", 2);
+  private final ThreadLocal<SplittableRandom> random;
+
+  private SystemScheduler() {
+    timer.setRemoveOnCancelPolicy(true);
+    // Seeded from the operating system: processes that start together must not draw equal ids.
+    SecureRandom seeds = new SecureRandom();
+    random = ThreadLocal.withInitial(() -> new SplittableRandom(seeds.nextLong()));
+  }
+
+  /** Returns the JVM's scheduler. */
+  public static SystemScheduler getInstance() {
+    return INSTANCE;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return Instant.now();
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return random.get().nextLong();
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    Future<?> scheduled =
+        timer.schedule(() -> execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    foreground.execute(task);
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return background;
+  }
+
+  private static Executor createPool(String name, int processorsPerThread) {
+    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / processorsPerThread);
+    return Executors.newFixedThreadPool(threadCount, createThreadFactory(name));
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return new ThreadFactoryBuilder()
+        .setDaemon(true)
+        .setNameFormat("tablelog-" + name + "-%d")
+        .build();
+  }
+}
