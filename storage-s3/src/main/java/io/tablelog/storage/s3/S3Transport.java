@@ -1,0 +1,199 @@
+package io.tablelog.storage.s3;
+
+import io.tablelog.storage.StorageException;
+import io.tablelog.storage.s3.EndpointBalancer.Endpoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.http.conn.socket.PlainConnectionSocketFactory;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+import software.amazon.awssdk.regions.PartitionMetadata;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/**
+ * Signs and sends single blocking requests to one bucket, with the AWS SDK's signer, credential
+ * providers and HTTP client. It bypasses the generated {@code S3Client}, whose initialization and
+ * request pipeline dominate cold start and CPU time (journal/s3-client.md).
+ */
+final class S3Transport implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Amazon S3 closes a connection after about 20 idle seconds. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
+
+  private static final int MIN_UPLOAD_BYTES_PER_MILLI = 1024;
+  private static final int MAX_CONNECT_ATTEMPTS = 3;
+
+  /** Consumes the body of a successful response, and returns the bytes to keep in memory. */
+  interface BodyReader {
+    byte[] readBody(InputStream body) throws IOException;
+  }
+
+  private final S3Settings settings;
+  private final String bucket;
+  private final EndpointBalancer balancer;
+  private final SdkHttpClient httpClient;
+  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+  private final ScheduledThreadPoolExecutor timeoutScheduler =
+      new ScheduledThreadPoolExecutor(
+          1,
+          task -> {
+            Thread thread = new Thread(task, "tablelog-s3-timeout");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  S3Transport(S3Settings settings, String bucket, int maxConnectionCount) {
+    this.settings = settings;
+    this.bucket = bucket;
+    List<URI> bucketUris = resolveBucketUris(settings, bucket);
+    this.balancer = new EndpointBalancer(bucketUris);
+    ApacheHttpClient.Builder builder =
+        ApacheHttpClient.builder()
+            .maxConnections(maxConnectionCount)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .socketTimeout(settings.requestTimeout())
+            .connectionMaxIdleTime(MAX_IDLE_TIME)
+            .expectContinueEnabled(false);
+    if (bucketUris.stream().allMatch(uri -> "http".equals(uri.getScheme()))) {
+      // Avoids the initialization of TLS, which these endpoints do not use.
+      builder.socketFactory(PlainConnectionSocketFactory.INSTANCE);
+    }
+    this.httpClient = builder.build();
+    timeoutScheduler.setRemoveOnCancelPolicy(true);
+  }
+
+  S3Response sendRequest(S3Request request) {
+    return sendRequest(request, InputStream::readAllBytes);
+  }
+
+  /** Delivers {@code request} at most once. A network error gives a retryable exception. */
+  S3Response sendRequest(S3Request request, BodyReader bodyReader) {
+    String requestName = request.http().method() + " s3://" + bucket + "/" + request.key();
+    AwsCredentialsIdentity credentials = resolveCredentials();
+    for (int attempt = 1; ; attempt++) {
+      Endpoint endpoint = balancer.acquireEndpoint();
+      boolean responded = false;
+      try {
+        SdkHttpRequest signed = signRequest(request, endpoint.getBucketUri(), credentials);
+        S3Response response = executeRequest(requestName, signed, request, bodyReader);
+        responded = true;
+        return response;
+      } catch (IOException | IllegalStateException | RejectedExecutionException e) {
+        // A refused connection delivered nothing, so another endpoint may take the request.
+        if (!(e instanceof ConnectException)
+            || attempt >= Math.min(MAX_CONNECT_ATTEMPTS, balancer.getEndpointCount())) {
+          throw new StorageException(
+              "%s failed at %s: %s".formatted(requestName, endpoint.getBucketUri().getAuthority(), e),
+              !timeoutScheduler.isShutdown(),
+              e);
+        }
+      } finally {
+        balancer.releaseEndpoint(endpoint, responded);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    timeoutScheduler.shutdownNow();
+    httpClient.close();
+  }
+
+  private S3Response executeRequest(
+      String requestName, SdkHttpRequest signed, S3Request request, BodyReader bodyReader)
+      throws IOException {
+    ExecutableHttpRequest call =
+        httpClient.prepareRequest(
+            HttpExecuteRequest.builder()
+                .request(signed)
+                .contentStreamProvider(request.createBodyProvider())
+                .build());
+    // The socket timeout covers reads only; a write to a paused peer would block forever.
+    long timeoutMillis =
+        settings.requestTimeout().toMillis() + request.body().length / MIN_UPLOAD_BYTES_PER_MILLI;
+    Future<?> abortTask =
+        timeoutScheduler.schedule(call::abort, timeoutMillis, TimeUnit.MILLISECONDS);
+    HttpExecuteResponse response;
+    try {
+      response = call.call();
+    } finally {
+      abortTask.cancel(false);
+    }
+    try (InputStream body =
+        response.responseBody().map(InputStream.class::cast).orElseGet(InputStream::nullInputStream)) {
+      byte[] bytes =
+          response.httpResponse().isSuccessful() ? bodyReader.readBody(body) : body.readAllBytes();
+      return new S3Response(requestName, response.httpResponse(), bytes);
+    }
+  }
+
+  private AwsCredentialsIdentity resolveCredentials() {
+    try {
+      return settings.credentialsProvider().resolveCredentials();
+    } catch (SdkException e) {
+      throw new StorageException(
+          "No S3 credentials are available: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or"
+              + " configure an AWS profile or role",
+          false,
+          e);
+    }
+  }
+
+  private SdkHttpRequest signRequest(
+      S3Request request, URI bucketUri, AwsCredentialsIdentity credentials) {
+    SdkHttpRequest unsigned =
+        request
+            .http()
+            .protocol(bucketUri.getScheme())
+            .host(bucketUri.getHost())
+            .port(bucketUri.getPort())
+            .encodedPath(
+                bucketUri.getRawPath() + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(request.key()))
+            .build();
+    return signer
+        .sign(
+            SignRequest.builder(credentials)
+                .request(unsigned)
+                .payload(request.createBodyProvider())
+                .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                .putProperty(AwsV4HttpSigner.REGION_NAME, settings.region())
+                .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                .build())
+        .request();
+  }
+
+  private static List<URI> resolveBucketUris(S3Settings settings, String bucket) {
+    if (!settings.endpoints().isEmpty()) {
+      return settings.endpoints().stream()
+          .map(endpoint -> URI.create(SdkHttpUtils.appendUri(endpoint.toString(), bucket)))
+          .toList();
+    }
+    String host =
+        "s3." + settings.region() + "." + PartitionMetadata.of(Region.of(settings.region())).dnsSuffix();
+    // The wildcard certificate of Amazon S3 does not cover a bucket name that contains a dot.
+    return List.of(
+        URI.create(
+            bucket.matches("[a-z0-9-]+")
+                ? "https://" + bucket + "." + host
+                : "https://" + host + "/" + bucket));
+  }
+}

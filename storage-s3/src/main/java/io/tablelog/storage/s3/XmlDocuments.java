@@ -1,0 +1,92 @@
+package io.tablelog.storage.s3;
+
+import io.tablelog.storage.StorageException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.xml.parsers.DocumentBuilder;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+import org.w3c.dom.Element;
+import org.w3c.dom.Node;
+import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
+
+/** Reads and writes the XML bodies of the S3 API. */
+final class XmlDocuments {
+  private XmlDocuments() {}
+
+  /** Returns the root element of a successful response, which must be {@code expectedRootName}. */
+  static Element parseResponse(S3Response response, String expectedRootName) {
+    byte[] body = response.requireSuccess().body();
+    Element root;
+    try {
+      DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
+      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      DocumentBuilder builder = factory.newDocumentBuilder();
+      builder.setErrorHandler(new DefaultHandler());
+      root = builder.parse(new ByteArrayInputStream(body)).getDocumentElement();
+    } catch (ParserConfigurationException | SAXException | IOException e) {
+      throw new StorageException(response.requestName() + " returned invalid XML: " + e, true, e);
+    }
+    // S3 reports some failures in the body of a response with status 200.
+    if (!root.getTagName().equals(expectedRootName)) {
+      throw new StorageException(
+          "%s returned <%s>, expected <%s>: %s"
+              .formatted(
+                  response.requestName(), root.getTagName(), expectedRootName, root.getTextContent()),
+          true);
+    }
+    return root;
+  }
+
+  static List<Element> findChildren(Element parent, String name) {
+    List<Element> children = new ArrayList<>();
+    for (Node node = parent.getFirstChild(); node != null; node = node.getNextSibling()) {
+      if (node instanceof Element element && element.getTagName().equals(name)) {
+        children.add(element);
+      }
+    }
+    return children;
+  }
+
+  static String getChildText(Element parent, String name) {
+    List<Element> children = findChildren(parent, name);
+    if (children.isEmpty()) {
+      throw new StorageException(
+          "S3 response element <%s> has no <%s>".formatted(parent.getTagName(), name), false);
+    }
+    return children.get(0).getTextContent();
+  }
+
+  /** Writes a document with one {@code itemName} element per map of field names to texts. */
+  static byte[] writeItems(String rootName, String itemName, List<Map<String, String>> items) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      XMLStreamWriter writer =
+          XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output, "UTF-8");
+      writer.writeStartElement(rootName);
+      writer.writeDefaultNamespace("http://s3.amazonaws.com/doc/2006-03-01/");
+      for (Map<String, String> item : items) {
+        writer.writeStartElement(itemName);
+        for (Map.Entry<String, String> field : item.entrySet()) {
+          writer.writeStartElement(field.getKey());
+          writer.writeCharacters(field.getValue());
+          writer.writeEndElement();
+        }
+        writer.writeEndElement();
+      }
+      writer.writeEndDocument();
+      writer.close();
+    } catch (XMLStreamException e) {
+      throw new IllegalStateException("Cannot write the XML element " + rootName, e);
+    }
+    return output.toByteArray();
+  }
+}

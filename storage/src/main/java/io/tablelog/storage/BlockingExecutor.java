@@ -1,0 +1,100 @@
+package io.tablelog.storage;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a store's blocking operations on a bounded number of daemon threads. Unlike a fixed thread
+ * pool, it starts a thread only when no idle thread exists.
+ */
+public final class BlockingExecutor implements AutoCloseable {
+  private static final int MAX_QUEUE_LENGTH = 200_000;
+
+  private final ExecutorService threads;
+  private final int maxThreadCount;
+  private final Queue<Runnable> queue = new ArrayDeque<>();
+  private int activeThreadCount;
+  private volatile boolean closed;
+
+  public BlockingExecutor(String threadName, int maxThreadCount) {
+    this.maxThreadCount = maxThreadCount;
+    this.threads =
+        Executors.newCachedThreadPool(
+            task -> {
+              Thread thread = new Thread(task, threadName);
+              thread.setDaemon(true);
+              return thread;
+            });
+  }
+
+  /** Runs {@code operation}, unless its future is cancelled or this executor is closed first. */
+  public synchronized <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
+    if (closed) {
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    if (queue.size() >= MAX_QUEUE_LENGTH) {
+      return CompletableFuture.failedFuture(
+          new StorageException(MAX_QUEUE_LENGTH + " storage operations are already queued", true));
+    }
+    CompletableFuture<T> future = new CompletableFuture<>();
+    Runnable task = () -> completeFuture(future, operation);
+    if (activeThreadCount < maxThreadCount) {
+      threads.execute(() -> drainQueue(task));
+      activeThreadCount++;
+    } else {
+      queue.add(task);
+    }
+    return future;
+  }
+
+  /** The counterpart of {@link #submitOperation} for an operation without a result. */
+  public CompletableFuture<Void> submitAction(Runnable action) {
+    return submitOperation(
+            () -> {
+              action.run();
+              return true;
+            })
+        .thenAccept(completed -> {});
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    threads.shutdown();
+  }
+
+  private <T> void completeFuture(CompletableFuture<T> future, Supplier<T> operation) {
+    try {
+      if (closed) {
+        future.completeExceptionally(createClosedException());
+      } else if (!future.isDone()) {
+        future.complete(operation.get());
+      }
+    } catch (RuntimeException | Error e) {
+      future.completeExceptionally(e);
+    }
+  }
+
+  private void drainQueue(Runnable firstTask) {
+    for (Runnable task = firstTask; task != null; task = pollQueue()) {
+      task.run();
+    }
+  }
+
+  private synchronized @Nullable Runnable pollQueue() {
+    Runnable task = queue.poll();
+    if (task == null) {
+      activeThreadCount--;
+    }
+    return task;
+  }
+
+  private static StorageException createClosedException() {
+    return new StorageException("The object store is closed", false);
+  }
+}
