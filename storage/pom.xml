@@ -12,4 +12,23 @@
 
   <artifactId>tablelog-storage</artifactId>
   <description>The ObjectStore interface, with in-memory and local directory implementations.</description>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- Shares the contract test. It must resolve even when tests are not compiled. -->
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

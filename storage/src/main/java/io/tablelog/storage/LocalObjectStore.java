@@ -79,7 +79,9 @@ public final class LocalObjectStore implements ObjectStore {
   public CompletableFuture<Optional<ObjectInfo>> head(String key) {
     return submitIo(
         key,
-        () -> readObject(key, (channel, attributes) -> DirectoryLister.describeFile(key, attributes)));
+        () ->
+            readObject(
+                key, (channel, attributes) -> DirectoryLister.describeFile(key, attributes)));
   }
 
   @Override

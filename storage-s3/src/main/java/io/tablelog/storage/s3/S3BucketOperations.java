@@ -88,7 +88,8 @@ final class S3BucketOperations {
             .addHeader("Content-MD5", Md5Utils.md5AsBase64(body));
     retryOperation(
         () -> {
-          Element result = XmlDocuments.parseResponse(transport.sendRequest(request), "DeleteResult");
+          Element result =
+              XmlDocuments.parseResponse(transport.sendRequest(request), "DeleteResult");
           for (Element error : findChildren(result, "Error")) {
             String code = getChildText(error, "Code");
             if (!code.equals("NoSuchKey")) {

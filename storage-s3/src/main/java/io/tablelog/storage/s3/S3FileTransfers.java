@@ -76,7 +76,8 @@ final class S3FileTransfers {
   }
 
   private void uploadMultipart(String key, InputStream input, long byteCount) throws IOException {
-    S3Request start = new S3Request(SdkHttpMethod.POST, key, new byte[0]).addParameter("uploads", "");
+    S3Request start =
+        new S3Request(SdkHttpMethod.POST, key, new byte[0]).addParameter("uploads", "");
     String uploadId =
         XmlDocuments.getChildText(
             retryOperation(

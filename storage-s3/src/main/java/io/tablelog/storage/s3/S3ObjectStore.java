@@ -51,7 +51,8 @@ public final class S3ObjectStore implements ObjectStore {
     }
     this.bucket = bucket;
     this.rootPrefix = ObjectKeys.toDirectoryPrefix(prefix);
-    this.transport = new S3Transport(settings, bucket, MAX_REQUEST_COUNT + MAX_BULK_OPERATION_COUNT);
+    this.transport =
+        new S3Transport(settings, bucket, MAX_REQUEST_COUNT + MAX_BULK_OPERATION_COUNT);
     this.transfers = new S3FileTransfers(transport);
     this.bucketOperations = new S3BucketOperations(transport, rootPrefix);
   }
@@ -89,7 +90,8 @@ public final class S3ObjectStore implements ObjectStore {
             confirmBucket(key);
             return Optional.empty();
           }
-          long byteCount = Long.parseLong(response.requireSuccess().requireHeader("Content-Length"));
+          long byteCount =
+              Long.parseLong(response.requireSuccess().requireHeader("Content-Length"));
           return Optional.of(new ObjectInfo(key, byteCount, response.getLastModified()));
         });
   }
@@ -99,7 +101,8 @@ public final class S3ObjectStore implements ObjectStore {
     return requestExecutor.submitOperation(
         () -> {
           S3Request request =
-              new S3Request(SdkHttpMethod.PUT, resolveKey(key), bytes).addHeader("If-None-Match", "*");
+              new S3Request(SdkHttpMethod.PUT, resolveKey(key), bytes)
+                  .addHeader("If-None-Match", "*");
           try {
             S3Response response = transport.sendRequest(request);
             if (response.getStatus() == 412) {
@@ -144,7 +147,9 @@ public final class S3ObjectStore implements ObjectStore {
       return CompletableFuture.failedFuture(e);
     }
     List<CompletableFuture<Void>> batches = new ArrayList<>();
-    for (int start = 0; start < bucketKeys.size(); start += S3BucketOperations.MAX_DELETE_KEY_COUNT) {
+    for (int start = 0;
+        start < bucketKeys.size();
+        start += S3BucketOperations.MAX_DELETE_KEY_COUNT) {
       int end = Math.min(start + S3BucketOperations.MAX_DELETE_KEY_COUNT, bucketKeys.size());
       List<String> batch = bucketKeys.subList(start, end);
       batches.add(bulkExecutor.submitAction(() -> bucketOperations.deleteObjects(batch)));
@@ -194,7 +199,8 @@ public final class S3ObjectStore implements ObjectStore {
     // With status 200, the service ignored the range and sent the whole object.
     int start = response.getStatus() == 206 ? 0 : (int) Math.min(offset, body.length);
     int count = Math.min(length, body.length - start);
-    return Optional.of(count == body.length ? body : Arrays.copyOfRange(body, start, start + count));
+    return Optional.of(
+        count == body.length ? body : Arrays.copyOfRange(body, start, start + count));
   }
 
   /** A HEAD response has no error code, so one GET must show that its 404 refers to the key. */

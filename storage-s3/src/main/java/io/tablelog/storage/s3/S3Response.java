@@ -56,7 +56,8 @@ record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
   }
 
   Instant getLastModified() {
-    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(requireHeader("Last-Modified"), Instant::from);
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+        requireHeader("Last-Modified"), Instant::from);
   }
 
   private String findInBody(Pattern pattern) {

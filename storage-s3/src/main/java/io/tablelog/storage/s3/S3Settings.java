@@ -65,7 +65,8 @@ public record S3Settings(
   public static S3Settings fromEnvironment(Map<String, String> environment) {
     List<URI> endpoints =
         findVariable(environment, ENDPOINTS_VARIABLE, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
-            .map(text -> Arrays.stream(text.split(",")).map(String::strip).map(URI::create).toList())
+            .map(
+                text -> Arrays.stream(text.split(",")).map(String::strip).map(URI::create).toList())
             .orElse(List.of());
     String region =
         findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION")

@@ -101,7 +101,8 @@ final class S3Transport implements AutoCloseable {
         if (!(e instanceof ConnectException)
             || attempt >= Math.min(MAX_CONNECT_ATTEMPTS, balancer.getEndpointCount())) {
           throw new StorageException(
-              "%s failed at %s: %s".formatted(requestName, endpoint.getBucketUri().getAuthority(), e),
+              "%s failed at %s: %s"
+                  .formatted(requestName, endpoint.getBucketUri().getAuthority(), e),
               !timeoutScheduler.isShutdown(),
               e);
         }
@@ -138,7 +139,10 @@ final class S3Transport implements AutoCloseable {
       abortTask.cancel(false);
     }
     try (InputStream body =
-        response.responseBody().map(InputStream.class::cast).orElseGet(InputStream::nullInputStream)) {
+        response
+            .responseBody()
+            .map(InputStream.class::cast)
+            .orElseGet(InputStream::nullInputStream)) {
       byte[] bytes =
           response.httpResponse().isSuccessful() ? bodyReader.readBody(body) : body.readAllBytes();
       return new S3Response(requestName, response.httpResponse(), bytes);
@@ -188,7 +192,10 @@ final class S3Transport implements AutoCloseable {
           .toList();
     }
     String host =
-        "s3." + settings.region() + "." + PartitionMetadata.of(Region.of(settings.region())).dnsSuffix();
+        "s3."
+            + settings.region()
+            + "."
+            + PartitionMetadata.of(Region.of(settings.region())).dnsSuffix();
     // The wildcard certificate of Amazon S3 does not cover a bucket name that contains a dot.
     return List.of(
         URI.create(

@@ -40,7 +40,10 @@ final class XmlDocuments {
       throw new StorageException(
           "%s returned <%s>, expected <%s>: %s"
               .formatted(
-                  response.requestName(), root.getTagName(), expectedRootName, root.getTextContent()),
+                  response.requestName(),
+                  root.getTagName(),
+                  expectedRootName,
+                  root.getTextContent()),
           true);
     }
     return root;

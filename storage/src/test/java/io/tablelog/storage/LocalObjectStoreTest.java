@@ -1,0 +1,81 @@
+package io.tablelog.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LocalObjectStoreTest extends ObjectStoreContract {
+  private static final int CONTENDED_KEY_COUNT = 200;
+
+  @Override
+  protected ObjectStore createStore() {
+    return new LocalObjectStore(temporaryDirectory.resolve("store"));
+  }
+
+  @Test
+  void createsEachKeyOnceAcrossProcesses() throws Exception {
+    List<Process> processes = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      processes.add(
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  ContendingWriter.class.getName(),
+                  store.getLocation(""))
+              .start());
+    }
+    List<String> createdKeys = new ArrayList<>();
+    for (Process process : processes) {
+      for (String key : process.inputReader(UTF_8).lines().toList()) {
+        assertThat(getText(key)).isEqualTo(Long.toString(process.pid()));
+        createdKeys.add(key);
+      }
+      assertThat(process.waitFor()).isZero();
+    }
+    assertThat(createdKeys).hasSize(CONTENDED_KEY_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void writesWhileConcurrentDeletesRemoveEmptyDirectories() {
+    IntStream.range(0, 400)
+        .parallel()
+        .forEach(
+            index -> {
+              String key = "shared/directory/" + index;
+              putText(key, "x");
+              assertThat(getText(key)).isEqualTo("x");
+              store.delete(List.of(key)).join();
+            });
+    assertThat(store.listDirectories("").join()).isEmpty();
+  }
+
+  @Test
+  void reportsErrorWhenRootIsFile() throws IOException {
+    Files.writeString(temporaryDirectory.resolve("store"), "not a directory");
+    assertThat(getFailure(store.get("log/1")).isRetryable()).isFalse();
+  }
+
+  /** Attempts every contended key and prints those that it created. */
+  static final class ContendingWriter {
+    private ContendingWriter() {}
+
+    public static void main(String[] arguments) {
+      byte[] content = Long.toString(ProcessHandle.current().pid()).getBytes(UTF_8);
+      try (ObjectStore store = new LocalObjectStore(Path.of(arguments[0]))) {
+        for (int index = 0; index < CONTENDED_KEY_COUNT; index++) {
+          if (store.createIfAbsent("log/" + index, content).join() == CreateResult.CREATED) {
+            System.out.println("log/" + index);
+          }
+        }
+      }
+    }
+  }
+}

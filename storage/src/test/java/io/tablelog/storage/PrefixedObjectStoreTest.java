@@ -1,0 +1,12 @@
+package io.tablelog.storage;
+
+import java.time.InstantSource;
+
+class PrefixedObjectStoreTest extends ObjectStoreContract {
+  @Override
+  protected ObjectStore createStore() {
+    ObjectStore parent = new MemoryObjectStore(InstantSource.system());
+    parent.put("tables/t2/sibling", new byte[1]).join();
+    return new PrefixedObjectStore(parent, "tables/t");
+  }
+}
