@@ -1,0 +1,64 @@
+package io.tablelog.core.schema;
+
+import java.io.Serializable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to a {@link TableDefinition}. No change rewrites data files.
+ *
+ * <p>A {@code path} names a field from its column down, such as {@code [address, city]}. The
+ * children of lists and maps are called "element", "key" and "value". The factory methods take the
+ * path as text: {@code address.city}, with double quotes around names that contain punctuation.
+ */
+public sealed interface SchemaChange extends Serializable {
+  static SchemaChange addColumn(String path, Type type) {
+    return new AddColumn(parsePath(path), type);
+  }
+
+  static SchemaChange dropColumn(String path) {
+    return new DropColumn(parsePath(path));
+  }
+
+  static SchemaChange renameColumn(String path, String newName) {
+    return new RenameColumn(parsePath(path), newName);
+  }
+
+  static SchemaChange widenColumn(String path, Type type) {
+    return new WidenColumn(parsePath(path), type);
+  }
+
+  static SchemaChange makeNullable(String path) {
+    return new MakeNullable(parsePath(path));
+  }
+
+  static SchemaChange setProperty(String key, String value) {
+    return new SetProperty(key, value);
+  }
+
+  static SchemaChange removeProperty(String key) {
+    return new SetProperty(key, null);
+  }
+
+  private static List<String> parsePath(String path) {
+    return List.copyOf(new SchemaParser(path).parseCompletePath());
+  }
+
+  /** Appends a nullable field with new ids. It is null in existing rows. */
+  record AddColumn(List<String> path, Type type) implements SchemaChange {}
+
+  /** Removes a field. A later field with the same name does not see its values. */
+  record DropColumn(List<String> path) implements SchemaChange {}
+
+  /** Changes a field's name and keeps its values. */
+  record RenameColumn(List<String> path, String newName) implements SchemaChange {}
+
+  /** Changes int to bigint, float to double, or a decimal to one with greater precision. */
+  record WidenColumn(List<String> path, Type type) implements SchemaChange {}
+
+  /** Removes a "not null" constraint. */
+  record MakeNullable(List<String> path) implements SchemaChange {}
+
+  /** Sets a table property, or removes it if {@code value} is null. */
+  record SetProperty(String key, @Nullable String value) implements SchemaChange {}
+}

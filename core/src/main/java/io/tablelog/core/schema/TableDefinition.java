@@ -1,0 +1,284 @@
+package io.tablelog.core.schema;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.format.PropertyProto;
+import io.tablelog.core.format.RetiredNameProto;
+import io.tablelog.core.format.TableDefinitionProto;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A table's schema, identity partitioning and properties. Immutable. */
+public final class TableDefinition implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private final Schema schema;
+  private final List<Integer> partitionFieldIds;
+  private final int lastFieldId;
+  private final SortedMap<String, String> properties;
+  private final List<RetiredName> retiredNames;
+
+  private TableDefinition(
+      Schema schema,
+      List<Integer> partitionFieldIds,
+      int lastFieldId,
+      Map<String, String> properties,
+      List<RetiredName> retiredNames) {
+    this.schema = schema;
+    this.partitionFieldIds = List.copyOf(partitionFieldIds);
+    this.lastFieldId = lastFieldId;
+    this.properties = Collections.unmodifiableSortedMap(new TreeMap<>(properties));
+    this.retiredNames = List.copyOf(retiredNames);
+    checkArgument(
+        lastFieldId >= schema.getFieldsById().lastKey(),
+        "lastFieldId=%s is less than a field id",
+        lastFieldId);
+    checkArgument(
+        Set.copyOf(partitionFieldIds).size() == partitionFieldIds.size(),
+        "A partition column is repeated");
+    for (int fieldId : partitionFieldIds) {
+      checkArgument(
+          schema.findField(fieldId).isPresent(),
+          "Partition column id=%s is missing; a partition column cannot be dropped",
+          fieldId);
+      Field field = schema.getField(fieldId);
+      checkArgument(
+          schema.getParentId(fieldId) == Schema.ROOT_ID
+              && !field.type().isNested()
+              && !field.type().isFloatingPoint(),
+          "Cannot partition by '%s': nested and floating-point fields are not supported",
+          field);
+    }
+  }
+
+  /** Creates the definition of an unpartitioned table. */
+  public static TableDefinition create(Schema schema) {
+    return create(schema, List.of());
+  }
+
+  public static TableDefinition create(Schema schema, List<String> partitionColumnNames) {
+    List<Integer> ids = partitionColumnNames.stream().map(n -> schema.getField(n).id()).toList();
+    return new TableDefinition(schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of());
+  }
+
+  /** Creates a definition from the text that {@link Schema#parse} accepts. */
+  public static TableDefinition parse(String schemaText, String... partitionColumnNames) {
+    return create(Schema.parse(schemaText), List.of(partitionColumnNames));
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public List<Integer> getPartitionFieldIds() {
+    return partitionFieldIds;
+  }
+
+  public List<Field> getPartitionFields() {
+    return partitionFieldIds.stream().map(id -> schema.getField(id)).toList();
+  }
+
+  /** Returns the greatest field id ever assigned, including those of dropped fields. */
+  public int getLastFieldId() {
+    return lastFieldId;
+  }
+
+  public SortedMap<String, String> getProperties() {
+    return properties;
+  }
+
+  /** Returns this definition with {@code addedProperties} set. */
+  public TableDefinition withProperties(Map<String, String> addedProperties) {
+    SortedMap<String, String> merged = new TreeMap<>(properties);
+    merged.putAll(addedProperties);
+    return new TableDefinition(schema, partitionFieldIds, lastFieldId, merged, retiredNames);
+  }
+
+  /**
+   * Returns the id of the field that a column called {@code name} holds in a file without field
+   * ids: the first field that ever had this name under {@code parentFieldId} ({@link
+   * Schema#ROOT_ID} for a column). The field may have been dropped. Later changes never alter an
+   * answer that is present.
+   */
+  public Optional<Integer> findImportedFieldId(int parentFieldId, String name) {
+    List<Field> siblings =
+        parentFieldId == Schema.ROOT_ID
+            ? schema.getFields()
+            : schema.findField(parentFieldId).map(f -> f.type().getChildren()).orElse(List.of());
+    return retiredNames.stream()
+        .filter(retired -> retired.matchesName(parentFieldId, name))
+        .map(RetiredName::fieldId)
+        .findFirst()
+        .or(() -> Field.findByName(siblings, name).map(Field::id));
+  }
+
+  /** Returns the names that {@link #findImportedFieldId} maps to a field: its name mapping. */
+  public List<String> getImportedNames(int fieldId) {
+    List<String> names = new ArrayList<>();
+    retiredNames.stream().filter(r -> r.fieldId() == fieldId).forEach(r -> names.add(r.name()));
+    String name = schema.getField(fieldId).name();
+    if (!isRetired(retiredNames, schema.getParentId(fieldId), name)) {
+      names.add(name);
+    }
+    return names;
+  }
+
+  /**
+   * Applies {@code changes} in order.
+   *
+   * @throws IllegalArgumentException if a change is not legal
+   */
+  public TableDefinition applyChanges(SchemaChange... changes) {
+    TableDefinition result = this;
+    for (SchemaChange change : changes) {
+      result = result.applyChange(change);
+    }
+    return result;
+  }
+
+  private TableDefinition applyChange(SchemaChange change) {
+    if (change instanceof SchemaChange.SetProperty property) {
+      SortedMap<String, String> updated = new TreeMap<>(properties);
+      updated.compute(property.key(), (key, oldValue) -> property.value());
+      return new TableDefinition(schema, partitionFieldIds, lastFieldId, updated, retiredNames);
+    }
+    int[] lastId = {lastFieldId};
+    Schema newSchema = SchemaEditor.applyChange(schema, change, () -> ++lastId[0]);
+    List<RetiredName> names = new ArrayList<>(retiredNames);
+    for (Field field : schema.getFieldsById().values()) {
+      int parentId = schema.getParentId(field.id());
+      boolean keepsName =
+          newSchema.findField(field.id()).filter(f -> f.name().equals(field.name())).isPresent();
+      if (!keepsName && !isRetired(names, parentId, field.name())) {
+        names.add(new RetiredName(parentId, field.name(), field.id()));
+      }
+    }
+    TableDefinition result =
+        new TableDefinition(newSchema, partitionFieldIds, lastId[0], properties, names);
+    result.checkEvolutionFrom(this);
+    return result;
+  }
+
+  private static boolean isRetired(List<RetiredName> names, int parentId, String name) {
+    return names.stream().anyMatch(retired -> retired.matchesName(parentId, name));
+  }
+
+  /**
+   * Checks that every file that is valid under {@code previous} is readable under this definition.
+   *
+   * @throws IllegalArgumentException if no sequence of changes leads from {@code previous} to this
+   */
+  public void checkEvolutionFrom(TableDefinition previous) {
+    checkArgument(
+        partitionFieldIds.equals(previous.partitionFieldIds), "The partitioning cannot change");
+    checkArgument(lastFieldId >= previous.lastFieldId, "lastFieldId cannot decrease");
+    checkArgument(
+        Collections.indexOfSubList(retiredNames, previous.retiredNames) == 0,
+        "The record of renamed and dropped fields cannot shrink");
+    for (Field field : schema.getFieldsById().values()) {
+      int parentId = schema.getParentId(field.id());
+      if (field.id() > previous.lastFieldId) {
+        checkArgument(
+            field.nullable() || parentId > previous.lastFieldId,
+            "New field '%s' must be nullable",
+            field.name());
+      } else {
+        checkArgument(
+            previous.schema.findField(field.id()).isPresent()
+                && previous.schema.getParentId(field.id()) == parentId,
+            "Field '%s' reuses id=%s",
+            field.name(),
+            field.id());
+        checkFieldEvolution(previous.schema.getField(field.id()), field);
+      }
+    }
+  }
+
+  private static void checkFieldEvolution(Field previous, Field next) {
+    checkArgument(
+        next.nullable() || !previous.nullable(), "Field '%s' cannot become not null", next.name());
+    Type from = previous.type();
+    Type to = next.type();
+    boolean legal;
+    if (from instanceof StructType) {
+      legal = to instanceof StructType;
+    } else if (from.isNested()) {
+      legal = from.getClass() == to.getClass() && getChildIds(from).equals(getChildIds(to));
+    } else {
+      legal = from.equals(to) || from.canWidenTo(to);
+    }
+    checkArgument(
+        legal,
+        "Cannot change field '%s' from %s to %s; the supported changes are int to bigint, float to"
+            + " double, and a greater decimal precision",
+        next.name(),
+        from,
+        to);
+  }
+
+  private static List<Integer> getChildIds(Type type) {
+    return type.getChildren().stream().map(Field::id).toList();
+  }
+
+  public TableDefinitionProto toProto() {
+    TableDefinitionProto.Builder proto =
+        TableDefinitionProto.newBuilder()
+            .addAllFields(FieldCodec.encodeFields(schema.getFields()))
+            .addAllPartitionFieldIds(partitionFieldIds)
+            .setLastFieldId(lastFieldId);
+    properties.forEach(
+        (key, value) ->
+            proto.addProperties(PropertyProto.newBuilder().setKey(key).setValue(value)));
+    for (RetiredName retired : retiredNames) {
+      proto.addRetiredNames(
+          RetiredNameProto.newBuilder()
+              .setParentFieldId(retired.parentFieldId())
+              .setName(retired.name())
+              .setFieldId(retired.fieldId()));
+    }
+    return proto.build();
+  }
+
+  /** Decodes a definition, or throws {@link IllegalArgumentException} if it is not valid. */
+  public static TableDefinition fromProto(TableDefinitionProto proto) {
+    SortedMap<String, String> properties = new TreeMap<>();
+    proto.getPropertiesList().forEach(entry -> properties.put(entry.getKey(), entry.getValue()));
+    return new TableDefinition(
+        new Schema(FieldCodec.decodeFields(proto.getFieldsList())),
+        proto.getPartitionFieldIdsList(),
+        proto.getLastFieldId(),
+        properties,
+        proto.getRetiredNamesList().stream()
+            .map(
+                name -> new RetiredName(name.getParentFieldId(), name.getName(), name.getFieldId()))
+            .toList());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof TableDefinition definition
+        && schema.equals(definition.schema)
+        && partitionFieldIds.equals(definition.partitionFieldIds)
+        && lastFieldId == definition.lastFieldId
+        && properties.equals(definition.properties)
+        && retiredNames.equals(definition.retiredNames);
+  }
+
+  @Override
+  public int hashCode() {
+    return schema.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    List<String> names = getPartitionFields().stream().map(Field::name).toList();
+    return "(" + schema + ")" + (names.isEmpty() ? "" : " partitioned by " + names);
+  }
+}
