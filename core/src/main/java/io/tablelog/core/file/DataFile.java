@@ -1,0 +1,293 @@
+package io.tablelog.core.file;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.schema.Value;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable description of one Parquet file: a view of its canonical encoding. Files are equal
+ * when their encodings are, and are ordered by partition first.
+ *
+ * <p>A file taken from a {@link FileList} keeps that list's memory reachable.
+ */
+public final class DataFile implements Comparable<DataFile>, Serializable {
+  /** The maximum size of one file's encoding, statistics included. */
+  public static final int MAX_ENCODED_BYTE_COUNT = 1 << 20;
+
+  private static final long serialVersionUID = 1L;
+  private static final int HAS_FIELD_IDS = 1;
+
+  final byte[] bytes;
+  final int offset;
+  final int end;
+
+  DataFile(byte[] bytes, int offset, int end) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.end = end;
+  }
+
+  /** Returns a builder for a file with field ids, no partition values and no statistics. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /**
+   * Decodes the result of {@link #toBytes}.
+   *
+   * @throws IllegalArgumentException if {@code bytes} is not a canonical encoding
+   */
+  public static DataFile fromBytes(byte[] bytes) {
+    DataFile file = new DataFile(bytes.clone(), 0, bytes.length);
+    file.checkEncoding();
+    return file;
+  }
+
+  /** Returns a copy of the encoding. */
+  public byte[] toBytes() {
+    return Arrays.copyOfRange(bytes, offset, end);
+  }
+
+  /** Returns a builder with this file's values. */
+  public Builder toBuilder() {
+    Builder builder =
+        builder()
+            .setPath(getPath())
+            .setPartition(getPartition())
+            .setByteCount(getByteCount())
+            .setRowCount(getRowCount())
+            .setHasFieldIds(hasFieldIds());
+    getStatistics().forEach(builder::addStatistics);
+    return builder;
+  }
+
+  /** Returns the partition values. */
+  public Partition getPartition() {
+    return Partition.readPartition(new ByteReader(bytes, offset, end));
+  }
+
+  /** Returns the key relative to the table root, or the absolute location of an imported file. */
+  public String getPath() {
+    return PathCodec.readPath(seekPath());
+  }
+
+  /** Returns whether the Parquet schema has field ids. Otherwise columns match by name. */
+  public boolean hasFieldIds() {
+    return seekFlags().readByte() == HAS_FIELD_IDS;
+  }
+
+  /** Returns the size of the Parquet file. */
+  public long getByteCount() {
+    ByteReader reader = seekFlags();
+    reader.readByte();
+    return reader.readVarint();
+  }
+
+  /** Returns the number of rows. */
+  public long getRowCount() {
+    return seekRowCount().readVarint();
+  }
+
+  /** Returns the statistics of all columns that have any, by ascending field id. */
+  public List<ColumnStatistics> getStatistics() {
+    List<ColumnStatistics> statistics = new ArrayList<>();
+    for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
+      statistics.add(cursor.toStatistics());
+    }
+    return statistics;
+  }
+
+  /** Returns the statistics of one column, or null if the file has none for it. */
+  public @Nullable ColumnStatistics findStatistics(int fieldId) {
+    StatisticsCursor cursor = seekStatistics();
+    while (cursor.readNext() && cursor.fieldId <= fieldId) {
+      if (cursor.fieldId == fieldId) {
+        return cursor.toStatistics();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the 64-bit hash of the encoding. A digest is the wrapping sum of these hashes. */
+  public long computeHash() {
+    return hashRange(offset, end);
+  }
+
+  /** Returns a 64-bit hash that depends only on the path. */
+  public long computePathHash() {
+    return hashRange(seekPath().position, seekFlags().position);
+  }
+
+  /**
+   * Returns the prefix of the encoding that holds the partition and the path. In unsigned
+   * lexicographic order, sort keys and encodings order files as {@link #compareTo} does.
+   */
+  public byte[] getSortKey() {
+    return Arrays.copyOfRange(bytes, offset, seekFlags().position);
+  }
+
+  /** Compares the encoding with {@code key} in unsigned lexicographic order. */
+  public int compareToKey(byte[] key) {
+    return Arrays.compareUnsigned(bytes, offset, end, key, 0, key.length);
+  }
+
+  @Override
+  public int compareTo(DataFile other) {
+    return Arrays.compareUnsigned(bytes, offset, end, other.bytes, other.offset, other.end);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DataFile file
+        && Arrays.equals(bytes, offset, end, file.bytes, file.offset, file.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(computeHash());
+  }
+
+  @Override
+  public String toString() {
+    return "DataFile[path=%s, partition=%s, rowCount=%s, byteCount=%s]"
+        .formatted(getPath(), getPartition(), getRowCount(), getByteCount());
+  }
+
+  void checkEncoding() {
+    checkArgument(
+        end - offset <= MAX_ENCODED_BYTE_COUNT,
+        "File description has %s bytes, above the limit of %s",
+        end - offset,
+        MAX_ENCODED_BYTE_COUNT);
+    ByteReader reader = seekPath();
+    PathCodec.checkPath(reader);
+    int flags = reader.readByte();
+    checkArgument(flags <= HAS_FIELD_IDS, "File has unknown flags=%s", flags);
+    reader.readVarint();
+    reader.readVarint();
+    for (StatisticsCursor cursor = new StatisticsCursor(reader); cursor.readNext(); ) {
+      cursor.checkBounds();
+    }
+  }
+
+  StatisticsCursor seekStatistics() {
+    ByteReader reader = seekRowCount();
+    reader.readVarint();
+    return new StatisticsCursor(reader);
+  }
+
+  private ByteReader seekPath() {
+    ByteReader reader = new ByteReader(bytes, offset, end);
+    Partition.skipPartition(reader);
+    return reader;
+  }
+
+  private ByteReader seekFlags() {
+    ByteReader reader = seekPath();
+    PathCodec.skipPath(reader);
+    return reader;
+  }
+
+  private ByteReader seekRowCount() {
+    ByteReader reader = seekFlags();
+    reader.readByte();
+    reader.readVarint();
+    return reader;
+  }
+
+  private long hashRange(int start, int limit) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, start, limit - start).asLong();
+  }
+
+  /** Serializes this file only, not the list that it is a view of. */
+  private Object writeReplace() {
+    return new DataFile(toBytes(), 0, end - offset);
+  }
+
+  /** Collects a file's values. Not thread-safe. */
+  public static final class Builder {
+    private final List<ColumnStatistics> statistics = new ArrayList<>();
+    private String path = "";
+    private Partition partition = Partition.EMPTY;
+    private long byteCount;
+    private long rowCount;
+    private boolean hasFieldIds = true;
+
+    private Builder() {}
+
+    /** Sets the path, of at most 4,096 UTF-8 bytes. */
+    @CanIgnoreReturnValue
+    public Builder setPath(String path) {
+      this.path = path;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setByteCount(long byteCount) {
+      checkArgument(byteCount >= 0, "byteCount=%s is negative", byteCount);
+      this.byteCount = byteCount;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setRowCount(long rowCount) {
+      checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
+      this.rowCount = rowCount;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setHasFieldIds(boolean hasFieldIds) {
+      this.hasFieldIds = hasFieldIds;
+      return this;
+    }
+
+    /** Replaces all partition values. */
+    @CanIgnoreReturnValue
+    public Builder setPartition(Partition partition) {
+      this.partition = partition;
+      return this;
+    }
+
+    /** Adds the next partition value. Call it in the table's partitioning order. */
+    @CanIgnoreReturnValue
+    public Builder addPartitionValue(int fieldId, @Nullable Value value) {
+      return setPartition(partition.append(fieldId, value));
+    }
+
+    /** Adds one column's statistics, in any order. */
+    @CanIgnoreReturnValue
+    public Builder addStatistics(ColumnStatistics columnStatistics) {
+      statistics.add(columnStatistics);
+      return this;
+    }
+
+    /**
+     * Encodes the file.
+     *
+     * @throws IllegalArgumentException if the path is missing or too long, or if statistics repeat
+     *     a column, have inverted bounds or exceed {@link #MAX_ENCODED_BYTE_COUNT}
+     */
+    public DataFile build() {
+      ByteWriter writer = new ByteWriter(128);
+      partition.writeTo(writer);
+      PathCodec.writePath(path, writer);
+      writer.writeByte(hasFieldIds ? HAS_FIELD_IDS : 0);
+      writer.writeVarint(byteCount);
+      writer.writeVarint(rowCount);
+      statistics.sort(Comparator.comparingInt(ColumnStatistics::fieldId));
+      statistics.forEach(column -> StatisticsCursor.writeStatistics(column, writer));
+      DataFile file = new DataFile(writer.toBytes(), 0, writer.length);
+      file.checkEncoding();
+      return file;
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package io.tablelog.core.part;
+
+/** An immutable value that is derived from one part. */
+public interface Cacheable {
+  /** Returns the heap memory that the value retains. */
+  long getMemoryByteCount();
+}

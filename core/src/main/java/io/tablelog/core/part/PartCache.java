@@ -1,0 +1,107 @@
+package io.tablelog.core.part;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import io.tablelog.core.runtime.Futures;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoded parts of all tables in a process, with least-recently-used eviction under one memory
+ * limit. It also shares concurrent loads of one part and limits the bytes being downloaded.
+ * Thread-safe.
+ */
+public final class PartCache {
+  private static final int ENTRY_OVERHEAD_BYTE_COUNT = 256;
+  private static final long MIN_LOADING_BYTE_COUNT = 8 << 20;
+  private static final long MAX_LOADING_BYTE_COUNT = 128 << 20;
+
+  /** {@code variant} distinguishes the values that are derived from one part. */
+  record Key(String tableLocation, String partKey, long checksum, String variant) {}
+
+  private final long maxByteCount;
+  private final Cache<Key, Cacheable> values;
+  private final Map<Key, CompletableFuture<Cacheable>> pendingLoads = new ConcurrentHashMap<>();
+  private final LoadLimiter limiter;
+
+  /** Creates a cache that retains at most {@code maxByteCount} bytes. */
+  public PartCache(long maxByteCount) {
+    checkArgument(maxByteCount >= 0, "maxByteCount=%s is negative", maxByteCount);
+    this.maxByteCount = maxByteCount;
+    // One segment, because Guava divides the limit among segments. Reads take no lock.
+    values =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(maxByteCount)
+            .<Key, Cacheable>weigher((key, value) -> computeWeight(value))
+            .build();
+    limiter =
+        new LoadLimiter(
+            Math.max(MIN_LOADING_BYTE_COUNT, Math.min(maxByteCount / 8, MAX_LOADING_BYTE_COUNT)));
+  }
+
+  /** Returns the memory limit. */
+  public long getMaxByteCount() {
+    return maxByteCount;
+  }
+
+  /** Returns the memory in use, in time proportional to the number of entries. */
+  public long getByteCount() {
+    return values.asMap().values().stream().mapToLong(PartCache::computeWeight).sum();
+  }
+
+  @Nullable Cacheable find(Key key) {
+    return values.getIfPresent(key);
+  }
+
+  void put(Key key, Cacheable value) {
+    values.put(key, value);
+  }
+
+  void evict(Key key) {
+    values.invalidate(key);
+  }
+
+  /** Returns the cached value, or the result of a load in progress, or that of {@code loader}. */
+  CompletableFuture<Cacheable> load(Key key, Supplier<CompletableFuture<Cacheable>> loader) {
+    CompletableFuture<Cacheable> result = new CompletableFuture<>();
+    CompletableFuture<Cacheable> pending = pendingLoads.putIfAbsent(key, result);
+    if (pending != null) {
+      return pending;
+    }
+    Cacheable cached = find(key);
+    var unused =
+        (cached == null ? Futures.call(loader) : CompletableFuture.completedFuture(cached))
+            .thenApply(
+                value -> {
+                  put(key, value);
+                  return value;
+                })
+            .whenComplete(
+                (value, failure) -> {
+                  pendingLoads.remove(key);
+                  if (failure == null) {
+                    result.complete(value);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
+    return result;
+  }
+
+  <T> CompletableFuture<T> limitDownload(
+      long byteCount, Executor executor, Supplier<CompletableFuture<T>> download) {
+    return limiter.runLoad(byteCount, executor, download);
+  }
+
+  private static int computeWeight(Cacheable value) {
+    return Ints.saturatedCast(value.getMemoryByteCount() + ENTRY_OVERHEAD_BYTE_COUNT);
+  }
+}

@@ -1,0 +1,161 @@
+package io.tablelog.core.part;
+
+import com.google.common.hash.Hashing;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.storage.ObjectNotFoundException;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StoredObject;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and verifies the parts of one table. A missing or corrupt part fails with {@link
+ * DamagedPartException}; storage errors pass through. Thread-safe.
+ */
+public final class PartStore {
+  /**
+   * Names one kind of value that is derived from a part and cached.
+   *
+   * @param name unique among the variants of a part
+   */
+  public record Variant<T extends Cacheable>(String name, Class<T> type) {}
+
+  private static final int MAX_INLINE_CHECKSUM_BYTE_COUNT = 256 << 10;
+
+  private final ObjectStore objectStore;
+  private final PartCache cache;
+  private final Scheduler scheduler;
+  private final String tableLocation;
+
+  /** Creates a reader of {@code tableStore}, whose keys are relative to the table root. */
+  public PartStore(ObjectStore tableStore, PartCache cache, Scheduler scheduler) {
+    this.objectStore = tableStore;
+    this.cache = cache;
+    this.scheduler = scheduler;
+    this.tableLocation = tableStore.getLocation("");
+  }
+
+  public ObjectStore getObjectStore() {
+    return objectStore;
+  }
+
+  public PartCache getCache() {
+    return cache;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Reads a part from storage, bypassing the cache. */
+  public CompletableFuture<byte[]> read(PartReference part) {
+    CompletableFuture<Optional<StoredObject>> response = objectStore.get(part.getKey());
+    return part.getByteCount() <= MAX_INLINE_CHECKSUM_BYTE_COUNT
+        ? response.thenApply(object -> verifyPart(part, object))
+        : response.thenApplyAsync(
+            object -> verifyPart(part, object), scheduler.getBackgroundExecutor());
+  }
+
+  /**
+   * Reads exactly {@code length} bytes of a part, bypassing the cache. The caller verifies them.
+   */
+  public CompletableFuture<byte[]> readRange(String key, long offset, int length) {
+    return Futures.recover(
+            objectStore.getRange(key, offset, length),
+            ObjectNotFoundException.class,
+            failure -> {
+              throw new DamagedPartException(key, "it is absent", failure);
+            })
+        .thenApply(
+            bytes -> {
+              if (bytes.length != length) {
+                throw new DamagedPartException(key, "it ends before offset=" + (offset + length));
+              }
+              return bytes;
+            });
+  }
+
+  /**
+   * Returns a decoded part from the cache, or reads it and decodes it on the background executor.
+   *
+   * @param decoder throws {@link IllegalArgumentException} for malformed bytes
+   */
+  public <T extends Cacheable> CompletableFuture<T> load(
+      PartReference part, Variant<T> variant, Function<byte[], T> decoder) {
+    return derive(
+        part,
+        variant,
+        () ->
+            cache.limitDownload(
+                Math.max(part.getByteCount(), 0),
+                scheduler,
+                () ->
+                    objectStore
+                        .get(part.getKey())
+                        .thenApplyAsync(
+                            object -> decodePart(part, verifyPart(part, object), decoder),
+                            scheduler.getBackgroundExecutor())));
+  }
+
+  /** Returns a cached value, or caches the result of {@code loader}, which callers share. */
+  public <T extends Cacheable> CompletableFuture<T> derive(
+      PartReference part, Variant<T> variant, Supplier<CompletableFuture<T>> loader) {
+    T cached = findCached(part, variant);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return cache
+        .load(createKey(part, variant), () -> loader.get().thenApply(Cacheable.class::cast))
+        .thenApply(variant.type()::cast);
+  }
+
+  /** Returns a cached value, or null. */
+  public <T extends Cacheable> @Nullable T findCached(PartReference part, Variant<T> variant) {
+    return variant.type().cast(cache.find(createKey(part, variant)));
+  }
+
+  /** Caches a value of a part that this process has written. */
+  public <T extends Cacheable> void putCached(PartReference part, Variant<T> variant, T value) {
+    cache.put(createKey(part, variant), value);
+  }
+
+  /** Frees a cached value that is unlikely to be used again. */
+  public void evictCached(PartReference part, Variant<?> variant) {
+    cache.evict(createKey(part, variant));
+  }
+
+  /** Returns the checksum of {@code length} bytes from {@code offset}. */
+  public static long computeChecksum(byte[] bytes, int offset, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
+  }
+
+  private PartCache.Key createKey(PartReference part, Variant<?> variant) {
+    return new PartCache.Key(tableLocation, part.getKey(), part.getChecksum(), variant.name());
+  }
+
+  private static byte[] verifyPart(PartReference part, Optional<StoredObject> object) {
+    byte[] bytes =
+        object.orElseThrow(() -> new DamagedPartException(part.getKey(), "it is absent")).bytes();
+    if (bytes.length != part.getByteCount()) {
+      throw new DamagedPartException(
+          part.getKey(), "byteCount=%s, expected %s".formatted(bytes.length, part.getByteCount()));
+    }
+    if (computeChecksum(bytes, 0, bytes.length) != part.getChecksum()) {
+      throw new DamagedPartException(part.getKey(), "its checksum differs from the reference's");
+    }
+    return bytes;
+  }
+
+  private static <T> T decodePart(PartReference part, byte[] bytes, Function<byte[], T> decoder) {
+    try {
+      return decoder.apply(bytes);
+    } catch (IllegalArgumentException failure) {
+      throw new DamagedPartException(part.getKey(), "decoding failed: " + failure, failure);
+    }
+  }
+}
