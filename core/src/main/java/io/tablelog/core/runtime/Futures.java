@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -29,6 +30,19 @@ public final class Futures {
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }
+  }
+
+  /** Passes the value of {@code future}, or its unwrapped failure, to a callback. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches onFailure.
+  public static <T> void observe(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    future
+        .thenAccept(onSuccess)
+        .exceptionally(
+            failure -> {
+              onFailure.accept(unwrap(failure));
+              return null;
+            });
   }
 
   /** Continues with {@code handler} when {@code future} fails with a {@code failureType}. */

@@ -1,0 +1,10 @@
+package io.tablelog.core.log;
+
+/** A log object is damaged, missing, inconsistent with its predecessors or in an unknown format. */
+public final class CorruptLogException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public CorruptLogException(long sequence, String problem) {
+    super("Log object " + LogFile.getKey(sequence) + " " + problem);
+  }
+}

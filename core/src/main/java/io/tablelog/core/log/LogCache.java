@@ -1,0 +1,38 @@
+package io.tablelog.core.log;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The recently used log objects of all tables in a warehouse, within a memory limit. */
+public final class LogCache {
+  /** Estimates of the heap that decoding adds to the stored size. */
+  private static final int BYTES_PER_OBJECT = 700;
+
+  private static final int BYTES_PER_RECORD = 700;
+
+  private record Key(String table, long sequence) {}
+
+  private final Cache<Key, LogFile> files;
+
+  public LogCache(long maxByteCount) {
+    files =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(maxByteCount)
+            .weigher((Key key, LogFile file) -> estimateHeapBytes(file))
+            .build();
+  }
+
+  @Nullable LogFile find(String table, long sequence) {
+    return files.getIfPresent(new Key(table, sequence));
+  }
+
+  void add(String table, LogFile file) {
+    files.put(new Key(table, file.getSequence()), file);
+  }
+
+  private static int estimateHeapBytes(LogFile file) {
+    return BYTES_PER_OBJECT + file.byteCount() + BYTES_PER_RECORD * file.body().getRecordsCount();
+  }
+}

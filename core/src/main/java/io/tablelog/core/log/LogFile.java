@@ -1,0 +1,102 @@
+package io.tablelog.core.log;
+
+import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A decoded log object. The stored form is the magic number, the format version, the checksum of
+ * the body, and the body.
+ *
+ * @param byteCount the size of the stored form
+ */
+public record LogFile(LogObject body, long checksum, int byteCount) {
+  /** The format that this implementation reads and writes. */
+  public static final int FORMAT_VERSION = 1;
+
+  private static final int MAGIC = 0x544c4f47; // "TLOG"
+  private static final int CHECKSUM_OFFSET = 2 * Integer.BYTES;
+  private static final int BODY_OFFSET = CHECKSUM_OFFSET + Long.BYTES;
+
+  /** Returns the key of the log object with this {@code sequence}. */
+  public static String getKey(long sequence) {
+    return "log/" + Strings.padStart(Long.toString(sequence), 20, '0');
+  }
+
+  /** Returns the stored form of {@code body}. */
+  public static byte[] encode(LogObject body) {
+    byte[] bytes = new byte[BODY_OFFSET + body.getSerializedSize()];
+    try {
+      body.writeTo(CodedOutputStream.newInstance(bytes, BODY_OFFSET, body.getSerializedSize()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteBuffer.wrap(bytes).putInt(MAGIC).putInt(FORMAT_VERSION).putLong(computeChecksum(bytes));
+    return bytes;
+  }
+
+  /** Pairs {@code body} with the {@code bytes} that {@link #encode} made of it. */
+  static LogFile describe(LogObject body, byte[] bytes) {
+    return new LogFile(body, ByteBuffer.wrap(bytes).getLong(CHECKSUM_OFFSET), bytes.length);
+  }
+
+  /**
+   * Decodes the object stored under {@code sequence}.
+   *
+   * @throws CorruptLogException if it is damaged, or needs a format or feature that is unknown
+   */
+  public static LogFile decode(long sequence, byte[] bytes) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    if (bytes.length < BODY_OFFSET || header.getInt() != MAGIC) {
+      throw new CorruptLogException(sequence, "has no valid header");
+    }
+    int formatVersion = header.getInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new CorruptLogException(
+          sequence,
+          "has formatVersion=%d, but this release reads only %d; upgrade Tablelog"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    if (header.getLong() != computeChecksum(bytes)) {
+      throw new CorruptLogException(sequence, "does not match its checksum");
+    }
+    LogObject body;
+    try {
+      body = LogObject.parser().parseFrom(bytes, BODY_OFFSET, bytes.length - BODY_OFFSET);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CorruptLogException(sequence, "cannot be parsed: " + e.getMessage());
+    }
+    if (body.getRequiredFeaturesCount() > 0) {
+      throw new CorruptLogException(
+          sequence, "requires features=" + body.getRequiredFeaturesList() + "; upgrade Tablelog");
+    }
+    if (body.getSequence() != sequence) {
+      throw new CorruptLogException(sequence, "holds sequence=" + body.getSequence());
+    }
+    return describe(body, bytes);
+  }
+
+  public long getSequence() {
+    return body.getSequence();
+  }
+
+  /** Returns the records that take a table version, in order. */
+  public List<Entry> getEntries() {
+    return body.getRecordsList().stream()
+        .filter(LogRecord::hasEntry)
+        .map(LogRecord::getEntry)
+        .toList();
+  }
+
+  private static long computeChecksum(byte[] bytes) {
+    return Hashing.murmur3_128().hashBytes(bytes, BODY_OFFSET, bytes.length - BODY_OFFSET).asLong();
+  }
+}

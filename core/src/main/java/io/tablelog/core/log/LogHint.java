@@ -1,0 +1,30 @@
+package io.tablelog.core.log;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.primitives.Longs;
+import io.tablelog.storage.ObjectStore;
+import java.util.concurrent.CompletableFuture;
+
+/** The object that names a recent sequence in decimal. It may be stale, wrong or missing. */
+public final class LogHint {
+  private static final String KEY = "log_hint";
+
+  private LogHint() {}
+
+  /** Returns the hinted sequence, or 0 if the hint is missing or malformed. */
+  public static CompletableFuture<Long> read(ObjectStore store) {
+    return store
+        .get(KEY)
+        .thenApply(
+            stored ->
+                stored
+                    .map(object -> Longs.tryParse(new String(object.bytes(), US_ASCII)))
+                    .filter(sequence -> sequence > 0 && sequence < Long.MAX_VALUE / 2)
+                    .orElse(0L));
+  }
+
+  public static CompletableFuture<Void> write(ObjectStore store, long sequence) {
+    return store.put(KEY, Long.toString(sequence).getBytes(US_ASCII));
+  }
+}

@@ -1,0 +1,79 @@
+package io.tablelog.core.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ObjectStore;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one table's log objects through a cache. Absence is never cached. Thread-safe. */
+public final class LogReader {
+  private static final int READ_AHEAD_COUNT = 128;
+
+  private final String table;
+  private final ObjectStore store;
+  private final LogCache cache;
+
+  public LogReader(String table, ObjectStore store, LogCache cache) {
+    this.table = table;
+    this.store = store;
+    this.cache = cache;
+  }
+
+  /** Returns the object if it is in memory. */
+  public @Nullable LogFile findCached(long sequence) {
+    return cache.find(table, sequence);
+  }
+
+  /** Returns the object, or empty if it did not exist at some moment during this call. */
+  public CompletableFuture<Optional<LogFile>> find(long sequence) {
+    LogFile cached = findCached(sequence);
+    if (cached != null) {
+      return completedFuture(Optional.of(cached));
+    }
+    return store
+        .get(LogFile.getKey(sequence))
+        .thenApply(
+            stored -> stored.map(object -> addToCache(LogFile.decode(sequence, object.bytes()))));
+  }
+
+  /** Returns an object that is known to exist. */
+  public CompletableFuture<LogFile> read(long sequence) {
+    return find(sequence)
+        .thenApply(
+            file ->
+                file.orElseThrow(
+                    () ->
+                        new CorruptLogException(
+                            sequence, "is missing; log keys must never be deleted")));
+  }
+
+  /**
+   * Passes the existing objects from {@code firstSequence} to {@code lastSequence} to {@code
+   * visitor} in order, one at a time, until it yields false. Reads ahead in parallel.
+   */
+  public CompletableFuture<Void> visitRange(
+      long firstSequence,
+      long lastSequence,
+      Function<LogFile, CompletableFuture<Boolean>> visitor) {
+    Queue<CompletableFuture<LogFile>> window = new ArrayDeque<>();
+    long[] nextSequence = {firstSequence};
+    return Futures.loop(
+        () -> {
+          while (window.size() < READ_AHEAD_COUNT && nextSequence[0] <= lastSequence) {
+            window.add(read(nextSequence[0]++));
+          }
+          return window.isEmpty() ? completedFuture(false) : window.remove().thenCompose(visitor);
+        });
+  }
+
+  LogFile addToCache(LogFile file) {
+    cache.add(table, file);
+    return file;
+  }
+}

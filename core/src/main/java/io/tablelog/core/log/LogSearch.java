@@ -1,0 +1,125 @@
+package io.tablelog.core.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.runtime.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Finds positions in the log by parallel probes, without listing. */
+public final class LogSearch {
+  private static final int FAN_OUT = 16;
+  private static final int WINDOW_GROWTH_FACTOR = 6;
+
+  /** A longer backlog is skipped by search, because a checkpoint covers most of it. */
+  private static final int MAXIMUM_WINDOW_SIZE = 256;
+
+  private LogSearch() {}
+
+  /**
+   * Returns a sequence that was the head at some moment during this call.
+   *
+   * @param knownSequence an existing object, or 0
+   * @param windowSize the number of objects to probe first; it grows while all of them exist
+   */
+  public static CompletableFuture<Long> findHead(
+      LogReader log, long knownSequence, int windowSize) {
+    if (windowSize > MAXIMUM_WINDOW_SIZE) {
+      return findDistantHead(log, knownSequence);
+    }
+    List<Long> window =
+        LongStream.rangeClosed(1, windowSize).map(i -> knownSequence + i).boxed().toList();
+    return findFirstIndex(window, sequence -> isAbsent(log, sequence))
+        .thenCompose(
+            index ->
+                index < windowSize
+                    ? completedFuture(knownSequence + index)
+                    : findHead(log, knownSequence + windowSize, windowSize * WINDOW_GROWTH_FACTOR));
+  }
+
+  /**
+   * Returns the object that holds {@code version}, which is at most that of {@code headSequence}.
+   */
+  public static CompletableFuture<Long> findVersion(
+      LogReader log, long headSequence, long version) {
+    return findFirst(log, headSequence, object -> object.getVersion() >= version);
+  }
+
+  /**
+   * Returns the first sequence whose object satisfies {@code condition}, or {@code headSequence +
+   * 1}. The condition must also hold for all later objects.
+   */
+  public static CompletableFuture<Long> findFirst(
+      LogReader log, long headSequence, Predicate<LogObject> condition) {
+    // Most searches are for recent positions, which cached objects bound without any request.
+    long below = 0;
+    long satisfying = headSequence + 1;
+    for (long step = 1; satisfying - step > below; step *= 2) {
+      LogFile cached = log.findCached(satisfying - step);
+      if (cached == null) {
+        break;
+      } else if (condition.test(cached.body())) {
+        satisfying -= step;
+      } else {
+        below = satisfying - step;
+      }
+    }
+    return search(
+        below,
+        satisfying,
+        sequence -> log.read(sequence).thenApply(file -> condition.test(file.body())));
+  }
+
+  private static CompletableFuture<Long> findDistantHead(LogReader log, long knownSequence) {
+    List<Long> probes =
+        LongStream.range(0, FAN_OUT).map(i -> knownSequence + (16L << i)).boxed().toList();
+    return findFirstIndex(probes, sequence -> isAbsent(log, sequence))
+        .thenCompose(
+            index -> {
+              long present = index == 0 ? knownSequence : probes.get(index - 1);
+              return index == probes.size()
+                  ? findDistantHead(log, present)
+                  : search(present, probes.get(index), sequence -> isAbsent(log, sequence))
+                      .thenApply(absent -> absent - 1);
+            });
+  }
+
+  /** Returns the first sequence in (below, satisfying] for which {@code condition} holds. */
+  private static CompletableFuture<Long> search(
+      long below, long satisfying, LongFunction<CompletableFuture<Boolean>> condition) {
+    if (satisfying - below <= 1) {
+      return completedFuture(satisfying);
+    }
+    long step = (satisfying - below + FAN_OUT - 1) / FAN_OUT;
+    List<Long> probes =
+        LongStream.iterate(below + step, probe -> probe < satisfying, probe -> probe + step)
+            .boxed()
+            .toList();
+    return findFirstIndex(probes, condition)
+        .thenCompose(
+            index ->
+                search(
+                    index == 0 ? below : probes.get(index - 1),
+                    index == probes.size() ? satisfying : probes.get(index),
+                    condition));
+  }
+
+  /** Tests all sequences at once, but waits only for those up to the first that satisfies. */
+  private static CompletableFuture<Integer> findFirstIndex(
+      List<Long> sequences, LongFunction<CompletableFuture<Boolean>> condition) {
+    List<CompletableFuture<Boolean>> results = sequences.stream().map(condition::apply).toList();
+    int[] index = {0};
+    return Futures.loop(
+            () -> results.get(index[0]).thenApply(holds -> !holds && ++index[0] < results.size()))
+        .thenApply(unused -> index[0]);
+  }
+
+  private static CompletableFuture<Boolean> isAbsent(LogReader log, long sequence) {
+    return log.find(sequence).thenApply(Optional::isEmpty);
+  }
+}

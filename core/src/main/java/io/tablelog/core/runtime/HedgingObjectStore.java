@@ -1,0 +1,110 @@
+package io.tablelog.core.runtime;
+
+import io.tablelog.storage.CreateResult;
+import io.tablelog.storage.ListPage;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import io.tablelog.storage.StoredObject;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Retries single requests after transient errors, and sends a second copy of the slowest tenth.
+ *
+ * <p>{@link #createIfAbsent} never gives {@link CreateResult#UNKNOWN}: an outcome that stays
+ * unknown fails the future. {@link CreateResult#ALREADY_EXISTS} may be caused by an earlier copy of
+ * the same call. Closing this store does not close the underlying one.
+ */
+public final class HedgingObjectStore implements ObjectStore {
+  /** 25 MB/s, about half of what one connection to S3 uploads. */
+  private static final long NANOS_PER_BYTE = 40;
+
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final HedgeDelay readDelay = new HedgeDelay(Duration.ofMillis(100));
+  private final HedgeDelay writeDelay = new HedgeDelay(Duration.ofMillis(120));
+
+  public HedgingObjectStore(ObjectStore store, Scheduler scheduler) {
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public CompletableFuture<Optional<StoredObject>> get(String key) {
+    return hedge(readDelay, 0, () -> store.get(key));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
+    return hedge(readDelay, length, () -> store.getRange(key, offset, length));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
+    return hedge(readDelay, 0, () -> store.head(key));
+  }
+
+  @Override
+  public CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes) {
+    return hedge(
+        writeDelay,
+        bytes.length,
+        () -> store.createIfAbsent(key, bytes).thenApply(result -> requireKnown(key, result)));
+  }
+
+  @Override
+  public CompletableFuture<Void> put(String key, byte[] bytes) {
+    return hedge(writeDelay, bytes.length, () -> store.put(key, bytes));
+  }
+
+  @Override
+  public CompletableFuture<Void> uploadFile(String key, Path source) {
+    return store.uploadFile(key, source);
+  }
+
+  @Override
+  public CompletableFuture<Void> downloadFile(String key, Path target) {
+    return store.downloadFile(key, target);
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(List<String> keys) {
+    return store.delete(keys);
+  }
+
+  @Override
+  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
+    return store.list(prefix, startAfter);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listDirectories(String prefix) {
+    return store.listDirectories(prefix);
+  }
+
+  @Override
+  public String getLocation(String key) {
+    return store.getLocation(key);
+  }
+
+  @Override
+  public void close() {}
+
+  private <T> CompletableFuture<T> hedge(
+      HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {
+    return new HedgedCall<>(scheduler, delay, Duration.ofNanos(byteCount * NANOS_PER_BYTE), request)
+        .start();
+  }
+
+  private static CreateResult requireKnown(String key, CreateResult result) {
+    if (result == CreateResult.UNKNOWN) {
+      throw new StorageException("The store did not confirm the creation of key=" + key, true);
+    }
+    return result;
+  }
+}
