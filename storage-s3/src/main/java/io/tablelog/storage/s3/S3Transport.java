@@ -5,6 +5,7 @@ import io.tablelog.storage.s3.EndpointBalancer.Endpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -12,12 +13,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.http.NoHttpResponseException;
 import org.apache.http.conn.socket.PlainConnectionSocketFactory;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -39,7 +42,7 @@ final class S3Transport implements AutoCloseable {
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
 
   private static final int MIN_UPLOAD_BYTES_PER_MILLI = 1024;
-  private static final int MAX_CONNECT_ATTEMPTS = 3;
+  private static final int MAX_SEND_ATTEMPTS = 3;
 
   /** Consumes the body of a successful response, and returns the bytes to keep in memory. */
   interface BodyReader {
@@ -84,7 +87,7 @@ final class S3Transport implements AutoCloseable {
     return sendRequest(request, InputStream::readAllBytes);
   }
 
-  /** Delivers {@code request} at most once. A network error gives a retryable exception. */
+  /** Sends {@code request}, a write at most once. A network error gives a retryable exception. */
   S3Response sendRequest(S3Request request, BodyReader bodyReader) {
     String requestName = request.http().method() + " s3://" + bucket + "/" + request.key();
     AwsCredentialsIdentity credentials = resolveCredentials();
@@ -97,9 +100,7 @@ final class S3Transport implements AutoCloseable {
         responded = true;
         return response;
       } catch (IOException | IllegalStateException | RejectedExecutionException e) {
-        // A refused connection delivered nothing, so another endpoint may take the request.
-        if (!(e instanceof ConnectException)
-            || attempt >= Math.min(MAX_CONNECT_ATTEMPTS, balancer.getEndpointCount())) {
+        if (attempt == MAX_SEND_ATTEMPTS || !canResend(request, e)) {
           throw new StorageException(
               "%s failed at %s: %s"
                   .formatted(requestName, endpoint.getBucketUri().getAuthority(), e),
@@ -116,6 +117,19 @@ final class S3Transport implements AutoCloseable {
   public void close() {
     timeoutScheduler.shutdownNow();
     httpClient.close();
+  }
+
+  /**
+   * A refused connection delivered nothing. A read may also be repeated when the service had closed
+   * a pooled connection, which is no sign of a fault.
+   */
+  private static boolean canResend(S3Request request, Exception failure) {
+    SdkHttpMethod method = request.http().method();
+    boolean connectionClosed =
+        failure instanceof NoHttpResponseException
+            || (failure instanceof SocketException && failure.toString().contains("reset"));
+    return failure instanceof ConnectException
+        || (connectionClosed && (method == SdkHttpMethod.GET || method == SdkHttpMethod.HEAD));
   }
 
   private S3Response executeRequest(
@@ -137,6 +151,11 @@ final class S3Transport implements AutoCloseable {
       response = call.call();
     } finally {
       abortTask.cancel(false);
+    }
+    if (response.httpResponse().statusCode() == 412) {
+      // MinIO closes the connection after this status without announcing it.
+      call.abort();
+      return new S3Response(requestName, response.httpResponse(), new byte[0]);
     }
     try (InputStream body =
         response

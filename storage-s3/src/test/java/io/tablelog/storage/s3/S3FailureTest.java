@@ -1,0 +1,179 @@
+package io.tablelog.storage.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.tablelog.storage.CreateResult;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the classification of failures against scripted loopback servers. */
+class S3FailureTest {
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<ObjectStore> stores = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  @AfterEach
+  void stopServers() {
+    stores.forEach(ObjectStore::close);
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {409, 429, 500, 503})
+  void reportsUnknownOutcomeAfterOneTransientError(int status) throws IOException {
+    ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, "Code")));
+    assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
+    assertThat(requestCount).hasValue(1);
+    assertFailure(store.get("key"), true);
+  }
+
+  @Test
+  void reportsUnknownOutcomeAfterOneDroppedConnection() throws IOException {
+    ObjectStore store = openStore(startServer(HttpExchange::close));
+    assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8 << 20})
+  void reportsUnknownOutcomeAfterTimeout(int byteCount) throws IOException {
+    S3Settings settings = createSettings(startServer(exchange -> {}));
+    try (ObjectStore store =
+        new S3ObjectStore(settings.withRequestTimeout(Duration.ofMillis(200)), "bucket")) {
+      assertThat(store.createIfAbsent("key", new byte[byteCount]).join())
+          .isEqualTo(CreateResult.UNKNOWN);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403,AccessDenied", "404,NoSuchBucket", "404,''", "501,NotImplemented"})
+  void neverReportsPermanentErrorAsAbsent(int status, String code) throws IOException {
+    ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
+    assertFailure(store.get("key"), false);
+    assertFailure(store.head("key"), false);
+    assertFailure(store.getRange("key", 0, 1), false);
+    assertFailure(store.createIfAbsent("key", new byte[1]), false);
+    assertFailure(store.list("", ""), false);
+    assertFailure(store.delete(List.of("key")), false);
+  }
+
+  @Test
+  void rejectsTruncatedBody() throws IOException {
+    URI endpoint =
+        startServer(
+            exchange -> {
+              exchange.sendResponseHeaders(200, 100);
+              exchange.getResponseBody().write(new byte[50]);
+              exchange.getResponseBody().flush();
+              exchange.getResponseBody().close();
+            });
+    assertFailure(openStore(endpoint).get("key"), true);
+  }
+
+  @Test
+  void retriesDeleteThatFailsInsideSuccessfulResponse() throws IOException {
+    String failure = "<Error><Key>key</Key><Code>InternalError</Code></Error>";
+    URI endpoint =
+        startServer(
+            exchange ->
+                sendBody(
+                    exchange,
+                    200,
+                    "<DeleteResult>"
+                        + (requestCount.get() < 3 ? failure : "")
+                        + "</DeleteResult>"));
+    openStore(endpoint).delete(List.of("key")).join();
+    assertThat(requestCount).hasValue(3);
+  }
+
+  @Test
+  void skipsEndpointThatRefusesConnections() throws IOException {
+    URI liveEndpoint = startServer(exchange -> sendError(exchange, 404, "NoSuchKey"));
+    URI stoppedEndpoint = startServer(exchange -> {});
+    servers.remove(1).stop(0);
+    ObjectStore store = openStore(stoppedEndpoint, liveEndpoint);
+    for (int index = 0; index < 10; index++) {
+      assertThat(store.get("key").join()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "gs://bucket", "s3://", "s3://bucket/../x", "s3://a b/x"})
+  void rejectsInvalidLocation(String location) throws IOException {
+    Map<String, String> environment =
+        Map.of(
+            "AWS_ENDPOINT_URL", startServer(HttpExchange::close).toString(),
+            "AWS_ACCESS_KEY_ID", "test",
+            "AWS_SECRET_ACCESS_KEY", "test");
+    assertThatThrownBy(() -> ObjectStores.open(location, environment))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static void assertFailure(CompletableFuture<?> future, boolean expectedRetryable) {
+    assertThatThrownBy(future::join)
+        .cause()
+        .isExactlyInstanceOf(StorageException.class)
+        .matches(cause -> ((StorageException) cause).isRetryable() == expectedRetryable);
+  }
+
+  private URI startServer(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          requestCount.incrementAndGet();
+          handler.handle(exchange);
+        });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private ObjectStore openStore(URI... endpoints) {
+    ObjectStore store = new S3ObjectStore(createSettings(endpoints), "bucket");
+    stores.add(store);
+    return store;
+  }
+
+  private static S3Settings createSettings(URI... endpoints) {
+    return S3Settings.forEndpoints(List.of(endpoints), "test", "test");
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String code) throws IOException {
+    sendBody(exchange, status, "<Error><Code>" + code + "</Code></Error>");
+  }
+
+  private static void sendBody(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.getResponseHeaders().add("Connection", "close");
+        exchange.sendResponseHeaders(status, -1);
+      } else {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
+      }
+    }
+  }
+}
