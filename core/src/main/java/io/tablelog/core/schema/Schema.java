@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The ordered columns of a table. Every field, nested or not, has a distinct positive id. */
 public final class Schema implements Serializable {
@@ -114,7 +115,7 @@ public final class Schema implements Serializable {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     return other instanceof Schema schema && fields.equals(schema.fields);
   }
 

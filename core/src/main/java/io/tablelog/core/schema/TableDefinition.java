@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A table's schema, identity partitioning and properties. Immutable. */
 public final class TableDefinition implements Serializable {
@@ -262,7 +263,7 @@ public final class TableDefinition implements Serializable {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     return other instanceof TableDefinition definition
         && schema.equals(definition.schema)
         && partitionFieldIds.equals(definition.partitionFieldIds)

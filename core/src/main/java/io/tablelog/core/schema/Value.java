@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A non-null scalar, encoded so that values of one type sort as their bytes do (unsigned,
@@ -174,7 +175,7 @@ public final class Value implements Comparable<Value>, Serializable {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     return other instanceof Value value && Arrays.equals(bytes, value.bytes);
   }
 
