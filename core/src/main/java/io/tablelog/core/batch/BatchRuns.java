@@ -1,0 +1,107 @@
+package io.tablelog.core.batch;
+
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.BatchMapManifest;
+import io.tablelog.core.format.BatchMerge;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.BatchRun;
+import io.tablelog.core.format.BatchSegment;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The batch records of one checkpoint. Immutable and thread-safe. Holds only the manifest; indexes
+ * and blocks live in the part cache. Futures fail with {@code DamagedPartException} if a segment is
+ * missing or corrupt.
+ */
+public final class BatchRuns {
+  private final PartStore store;
+  private final BatchMapManifest manifest;
+  private final RunLimits limits;
+
+  BatchRuns(PartStore store, BatchMapManifest manifest, RunLimits limits) {
+    this.store = store;
+    this.manifest = manifest;
+    this.limits = limits;
+  }
+
+  public static BatchRuns createEmpty(PartStore store) {
+    return open(store, BatchMapManifest.getDefaultInstance());
+  }
+
+  /** Returns the runs that {@code manifest} names, without I/O. */
+  public static BatchRuns open(PartStore store, BatchMapManifest manifest) {
+    return new BatchRuns(store, manifest, RunLimits.DEFAULT);
+  }
+
+  /** Returns the term that {@code record} adds to the batch digest. */
+  public static long hashRecord(BatchRecord record) {
+    return BatchRow.fromRecord(record).computeHash();
+  }
+
+  /** Returns the keys of all objects that {@code manifest} uses. */
+  public static List<String> listPartKeys(BatchMapManifest manifest) {
+    return listRuns(manifest).stream()
+        .flatMap(run -> run.getSegmentsList().stream())
+        .map(BatchSegment::getKey)
+        .toList();
+  }
+
+  public BatchMapManifest getManifest() {
+    return manifest;
+  }
+
+  /** Searches all runs concurrently, with at most two sequential reads in each. */
+  public CompletableFuture<BatchLookup> lookup(BatchKey key) {
+    BatchRow target = BatchRow.fromRecord(BatchRecord.newBuilder().setKey(key).build());
+    List<CompletableFuture<BatchRow>> floors = new ArrayList<>();
+    for (BatchRun run : listRuns(manifest)) {
+      for (BatchRow bound : List.of(target, target.getWriterUpperBound())) {
+        int segmentIndex =
+            SegmentReader.findFloorIndex(run.getSegmentsList(), BatchSegment::getFirstKey, bound);
+        if (segmentIndex >= 0) {
+          floors.add(new SegmentReader(store, run.getSegments(segmentIndex)).findFloor(bound));
+        }
+      }
+    }
+    return Futures.collect(floors)
+        .thenApply(
+            rows -> {
+              BatchRecord record = null;
+              long maximumBatchNumber = -1;
+              for (BatchRow row : rows) {
+                if (row.hasSameWriter(target)) {
+                  maximumBatchNumber = Math.max(maximumBatchNumber, row.batchNumber());
+                  record = row.batchNumber() == key.getBatchNumber() ? row.toRecord(key) : record;
+                }
+              }
+              return new BatchLookup(record, maximumBatchNumber);
+            });
+  }
+
+  /**
+   * Writes {@code newRecords} as a run and advances the merges, by an amount that depends on the
+   * number of new records and not on the history. The result uses every object that was written.
+   *
+   * @param newRecords records whose keys are distinct and absent from these runs
+   * @param rewriteAll whether to copy all runs instead, so that the result shares no part with them
+   */
+  public CompletableFuture<BatchMapManifest> writeCheckpoint(
+      List<BatchRecord> newRecords, PartWriter writer, boolean rewriteAll) {
+    return new RunCompaction(store, writer, limits).writeManifest(manifest, newRecords, rewriteAll);
+  }
+
+  /** Lists the runs to search. A merge's inputs and output may both hold a record. */
+  private static List<BatchRun> listRuns(BatchMapManifest manifest) {
+    List<BatchRun> runs = new ArrayList<>(manifest.getRunsList());
+    for (BatchMerge merge : manifest.getMergesList()) {
+      runs.addAll(merge.getInputsList());
+      runs.add(merge.getOutput());
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,137 @@
+package io.tablelog.core.batch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tablelog.core.format.BatchSegment;
+import io.tablelog.core.format.BatchSegmentIndex;
+import io.tablelog.core.format.BatchSortKey;
+import io.tablelog.core.format.ByteRange;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.Cacheable;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.part.PartStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Reads and verifies byte ranges of one segment. */
+record SegmentReader(PartStore store, BatchSegment segment) {
+  /** An estimate of the heap that a decoded index takes for each encoded byte. */
+  private static final int INDEX_EXPANSION = 6;
+
+  private record CachedBlock(byte[] bytes) implements Cacheable {
+    @Override
+    public long getMemoryByteCount() {
+      return bytes.length;
+    }
+  }
+
+  private record CachedIndex(BatchSegmentIndex index) implements Cacheable {
+    @Override
+    public long getMemoryByteCount() {
+      return (long) index.getSerializedSize() * INDEX_EXPANSION;
+    }
+  }
+
+  static long computeChecksum(byte[] bytes) {
+    return PartStore.computeChecksum(bytes, 0, bytes.length);
+  }
+
+  /** Returns the index of the last element that starts at or below {@code key}, or -1. */
+  static <T> int findFloorIndex(
+      List<T> elements, Function<T, BatchSortKey> firstKey, BatchRow key) {
+    int low = 0;
+    int high = elements.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (BatchRow.fromSortKey(firstKey.apply(elements.get(middle))).compareKey(key) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
+  }
+
+  /**
+   * Returns the last row of {@code key}'s writer that is not above {@code key}, or a row of another
+   * writer if there is none. {@code key} must not be below the segment's first key.
+   */
+  CompletableFuture<BatchRow> findFloor(BatchRow key) {
+    return loadIndex()
+        .thenCompose(
+            index -> {
+              if (!index.getWriterMaxima().isEmpty()) {
+                BatchRow maximum =
+                    BlockDecoder.findFloor(
+                        index.getWriterMaxima().toByteArray(), key.getWriterUpperBound());
+                if (maximum.compareKey(key) <= 0) {
+                  return completedFuture(maximum);
+                }
+              }
+              int blockIndex =
+                  findFloorIndex(index.getBlocksList(), BatchSegmentIndex.Block::getFirstKey, key);
+              return loadRange(
+                      index.getBlocks(blockIndex).getRange(), CachedBlock.class, CachedBlock::new)
+                  .thenApply(block -> BlockDecoder.findFloor(block.bytes(), key));
+            });
+  }
+
+  CompletableFuture<BatchSegmentIndex> loadIndex() {
+    if (segment.hasIndex()) {
+      return loadRange(segment.getIndex(), CachedIndex.class, this::parseIndex)
+          .thenApply(CachedIndex::index);
+    }
+    return completedFuture(
+        BatchSegmentIndex.newBuilder()
+            .addBlocks(
+                BatchSegmentIndex.Block.newBuilder()
+                    .setFirstKey(segment.getFirstKey())
+                    .setRange(segment.getBlock()))
+            .build());
+  }
+
+  /** Reads adjacent {@code ranges} with one request, and does not cache them. */
+  CompletableFuture<List<byte[]>> readRanges(List<ByteRange> ranges) {
+    long offset = ranges.get(0).getOffset();
+    ByteRange last = ranges.get(ranges.size() - 1);
+    return store
+        .readRange(segment.getKey(), offset, (int) (last.getOffset() - offset) + last.getLength())
+        .thenApply(
+            bytes -> {
+              List<byte[]> contents = new ArrayList<>();
+              for (ByteRange range : ranges) {
+                int start = (int) (range.getOffset() - offset);
+                byte[] content = Arrays.copyOfRange(bytes, start, start + range.getLength());
+                if (computeChecksum(content) != range.getChecksum()) {
+                  throw new DamagedPartException(
+                      segment.getKey(), "checksum mismatch at offset " + range.getOffset());
+                }
+                contents.add(content);
+              }
+              return contents;
+            });
+  }
+
+  private <T extends Cacheable> CompletableFuture<T> loadRange(
+      ByteRange range, Class<T> type, Function<byte[], T> decoder) {
+    return store.derive(
+        PartReference.newBuilder()
+            .setKey(segment.getKey())
+            .setChecksum(range.getChecksum())
+            .build(),
+        new PartStore.Variant<>("batch-range-" + range.getOffset(), type),
+        () -> readRanges(List.of(range)).thenApply(contents -> decoder.apply(contents.get(0))));
+  }
+
+  private CachedIndex parseIndex(byte[] bytes) {
+    try {
+      return new CachedIndex(BatchSegmentIndex.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException failure) {
+      throw new DamagedPartException(segment.getKey(), "its index is malformed", failure);
+    }
+  }
+}
