@@ -1,0 +1,201 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.CharMatcher;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.lease.LeaseManager;
+import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.routing.RetryingTableService;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.HedgingObjectStore;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableService;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The non-blocking form of {@link Catalog}, whose methods state the contracts. It has no threads,
+ * sockets, clock or randomness of its own, so it also runs under deterministic simulation.
+ */
+public final class AsyncCatalog {
+  private static final long PART_CACHE_BYTE_COUNT = 32 << 20;
+  private static final int LIST_CONCURRENCY = 32;
+
+  private final Scheduler scheduler;
+  private final ObjectStore warehouse;
+  private final Supplier<TableService> services;
+  private final ClientSettings settings;
+  private final LeaseManager leases;
+  private final PartCache partCache = new PartCache(PART_CACHE_BYTE_COUNT);
+
+  /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
+  public AsyncCatalog(
+      Scheduler scheduler, ObjectStore warehouse, TableService service, ClientSettings settings) {
+    this(scheduler, warehouse, () -> service, settings);
+  }
+
+  /** Creates a catalog that takes one service from {@code services} for each table handle. */
+  public AsyncCatalog(
+      Scheduler scheduler,
+      ObjectStore warehouse,
+      Supplier<TableService> services,
+      ClientSettings settings) {
+    this.scheduler = scheduler;
+    this.warehouse = new HedgingObjectStore(warehouse, scheduler);
+    this.services = services;
+    this.settings = settings;
+    this.leases = new LeaseManager(settings.owner());
+  }
+
+  public ObjectStore getObjectStore() {
+    return warehouse;
+  }
+
+  public CompletableFuture<AsyncTable> createTable(String name, TableDefinition definition) {
+    TableService service = createService(scheduler);
+    return readHead(service, name)
+        .thenCompose(
+            head -> {
+              if (head.getExists()) {
+                throw new TableExistsException("Table %s exists already".formatted(name));
+              }
+              TableSession creator =
+                  createSession(
+                      new LeaseTarget(scheduler, service, name, head.getIncarnation()),
+                      0,
+                      0,
+                      definition);
+              CommitRequest.Builder request = CommitRequest.newBuilder();
+              request.getRecordBuilder().getEntryBuilder().setCreate(definition.toProto());
+              return creator
+                  .commit(
+                      creator.labelRequest(
+                          request, BatchId.generate(scheduler.createUniqueId(), 0), "create"))
+                  .thenApply(Committed::version)
+                  .thenApply(
+                      version ->
+                          createHandle(
+                              createSession(
+                                  new LeaseTarget(scheduler, service, name, version),
+                                  version,
+                                  version,
+                                  definition)));
+            });
+  }
+
+  public CompletableFuture<AsyncTable> loadTable(String name) {
+    return loadTable(name, scheduler);
+  }
+
+  /** Loads a handle whose renewals and retries are timed by {@code handleScheduler}. */
+  public CompletableFuture<AsyncTable> loadTable(String name, Scheduler handleScheduler) {
+    TableService service = createService(handleScheduler);
+    return readHead(service, name)
+        .thenApply(
+            head -> {
+              if (!head.getExists()) {
+                throw new TableNotFoundException(
+                    "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
+              }
+              return createHandle(
+                  createSession(
+                      new LeaseTarget(handleScheduler, service, name, head.getIncarnation()),
+                      head.getVersion(),
+                      head.getDefinitionVersion(),
+                      TableDefinition.fromProto(head.getDefinition())));
+            });
+  }
+
+  public CompletableFuture<List<String>> listTables() {
+    return Failures.guard(
+        () ->
+            warehouse
+                .listDirectories("")
+                .thenCompose(
+                    names ->
+                        Futures.mapConcurrently(names, LIST_CONCURRENCY, this::findReadableTable))
+                .thenApply(names -> names.stream().flatMap(Optional::stream).toList()));
+  }
+
+  public CompletableFuture<Committed> dropTable(String name) {
+    return loadTable(name).thenCompose(AsyncTable::drop);
+  }
+
+  /** Releases all leases except durable ones. The future never fails. */
+  public CompletableFuture<Void> close() {
+    return leases.close();
+  }
+
+  /** Fails if an imported file lies in a table of this warehouse, whose cleanup could delete it. */
+  CompletableFuture<Void> checkOutsideTables(String location, List<DataFile> files) {
+    String root = CharMatcher.is('/').trimTrailingFrom(warehouse.getLocation("")) + "/";
+    List<String> directories =
+        files.stream()
+            .map(DataFile::getPath)
+            .filter(path -> path.startsWith(root))
+            .map(path -> path.substring(root.length()).split("/", 2)[0])
+            .distinct()
+            .filter(TableNames::isValid)
+            .toList();
+    return Futures.mapConcurrently(
+            directories,
+            LIST_CONCURRENCY,
+            name ->
+                readHead(createService(scheduler), name)
+                    .thenApply(
+                        head -> {
+                          checkArgument(
+                              head.getVersion() == 0,
+                              "Cannot import %s: it has files inside table %s",
+                              location,
+                              name);
+                          return name;
+                        }))
+        .thenAccept(unused -> {});
+  }
+
+  private CompletableFuture<Optional<String>> findReadableTable(String name) {
+    if (!TableNames.isValid(name)) {
+      return completedFuture(Optional.empty());
+    }
+    return Futures.recover(
+        readHead(createService(scheduler), name)
+            .thenApply(head -> head.getExists() ? Optional.of(name) : Optional.empty()),
+        PermissionDeniedException.class,
+        denied -> completedFuture(Optional.empty()));
+  }
+
+  private static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
+    return Failures.guard(
+        () -> service.read(ReadRequest.newBuilder().setTable(TableNames.validate(name)).build()));
+  }
+
+  private TableService createService(Scheduler handleScheduler) {
+    return new RetryingTableService(services.get(), handleScheduler, settings.requestTimeout());
+  }
+
+  private TableSession createSession(
+      LeaseTarget target, long version, long definitionVersion, TableDefinition definition) {
+    PartStore parts =
+        new PartStore(
+            new PrefixedObjectStore(warehouse, target.table()), partCache, target.scheduler());
+    return new TableSession(target, parts, version, definitionVersion, definition);
+  }
+
+  private AsyncTable createHandle(TableSession session) {
+    return new AsyncTable(this, session, leases, settings.leaseTimeout());
+  }
+}

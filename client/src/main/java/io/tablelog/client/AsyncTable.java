@@ -1,0 +1,311 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.DropTable;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.lease.LeaseManager;
+import io.tablelog.core.lease.RotatingLease;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The non-blocking form of {@link Table}, whose methods state the contracts. Futures fail with the
+ * exceptions that those methods throw, and their callbacks must not block.
+ */
+public final class AsyncTable {
+  /** Longer lists are staged under a lease when {@link #commitFiles} commits them. */
+  private static final int MAX_INLINE_BYTE_COUNT = 32 << 10;
+
+  private static final int MAX_ALTER_ATTEMPT_COUNT = 20;
+
+  private final AsyncCatalog catalog;
+  private final TableSession session;
+  private final LeaseManager leases;
+  private final Duration leaseTimeout;
+  private final RotatingLease appendLease;
+
+  AsyncTable(
+      AsyncCatalog catalog, TableSession session, LeaseManager leases, Duration leaseTimeout) {
+    this.catalog = catalog;
+    this.session = session;
+    this.leases = leases;
+    this.leaseTimeout = leaseTimeout;
+    this.appendLease = new RotatingLease(leases, session.getLeaseTarget(), leaseTimeout);
+  }
+
+  public String getName() {
+    return session.getName();
+  }
+
+  public TableDefinition getDefinition() {
+    return session.getDefinition();
+  }
+
+  public ObjectStore getObjectStore() {
+    return session.getParts().getObjectStore();
+  }
+
+  public String getLocation() {
+    return catalog.getObjectStore().getLocation(getName());
+  }
+
+  public String getLocation(DataFile file) {
+    String path = file.getPath();
+    return path.startsWith(Upload.DATA_PREFIX) ? getObjectStore().getLocation(path) : path;
+  }
+
+  public CompletableFuture<Snapshot> getSnapshot(Duration maxStaleness) {
+    return Futures.call(() -> session.readSnapshot(TableSession.selectHead(maxStaleness)));
+  }
+
+  public CompletableFuture<Snapshot> getSnapshotAt(long version) {
+    return Futures.call(() -> session.readSnapshot(selectVersion(version)));
+  }
+
+  public CompletableFuture<Snapshot> getSnapshotAt(Instant time) {
+    return Futures.call(
+        () -> session.readSnapshot(ReadRequest.newBuilder().setTimestampMs(time.toEpochMilli())));
+  }
+
+  public CompletableFuture<ScanPlan> planScan(Predicate predicate, Duration maxStaleness) {
+    return Failures.guard(() -> session.planScan(TableSession.selectHead(maxStaleness), predicate));
+  }
+
+  /** Plans on a retained version, in one round trip unless the plan is paged. */
+  public CompletableFuture<ScanPlan> planScanAt(Predicate predicate, long version) {
+    return Failures.guard(() -> session.planScan(selectVersion(version), predicate));
+  }
+
+  public CompletableFuture<Append> beginAppend() {
+    return beginBlindCommit("append").thenApply(commit -> new Append(session, commit));
+  }
+
+  public CompletableFuture<AsyncTransaction> beginTransaction() {
+    return openTransaction(
+        lease -> session.readSnapshot(TableSession.selectAtLeast(lease.getPinnedVersion())));
+  }
+
+  public CompletableFuture<AsyncTransaction> beginTransaction(Snapshot snapshot) {
+    return Futures.call(
+        () -> {
+          checkArgument(
+              snapshot.belongsTo(session),
+              "The snapshot belongs to another table than %s",
+              getName());
+          return openTransaction(lease -> completedFuture(snapshot));
+        });
+  }
+
+  public CompletableFuture<Committed> alter(List<SchemaChange> changes) {
+    return attemptAlter(changes.toArray(SchemaChange[]::new), 1);
+  }
+
+  public CompletableFuture<Committed> restore(long version, BatchId batch) {
+    // A rerun gets the original version even after the restored version has expired.
+    return findBatch(batch)
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? commitFiles(List.of(), batch)
+                    : getSnapshotAt(version)
+                        .thenCompose(
+                            target ->
+                                beginTransaction()
+                                    .thenCompose(
+                                        transaction ->
+                                            Failures.guard(
+                                                    () ->
+                                                        new RestoreJob(session, transaction, target)
+                                                            .commitRestore(batch))
+                                                .whenComplete(
+                                                    (committed, failure) -> {
+                                                      var unused = transaction.close();
+                                                    }))));
+  }
+
+  public CompletableFuture<Optional<CommittedBatch>> findBatch(BatchId batch) {
+    return session
+        .read(ReadRequest.newBuilder().setBatch(batch.toKey(session.getIncarnation())))
+        .thenApply(
+            response ->
+                response.hasBatch()
+                    ? Optional.of(
+                        new CommittedBatch(
+                            batch.withSourceId(response.getBatch().getSourceId()),
+                            response.getBatch().getVersion()))
+                    : Optional.empty());
+  }
+
+  /** Returns the first page of {@link Table#readHistory}. */
+  public CompletableFuture<VersionPage<HistoryEntry>> readHistory(
+      long afterVersion, long throughVersion) {
+    return Failures.guard(
+        () -> new ChangeReader(session).readHistory(afterVersion, throughVersion));
+  }
+
+  /** Returns the first page of {@link Table#readChanges}. */
+  public CompletableFuture<VersionPage<Change>> readChanges(
+      long afterVersion, long throughVersion, Predicate predicate) {
+    return Failures.guard(
+        () -> {
+          CompletableFuture<BoundPredicate> bound =
+              predicate.equals(Predicates.alwaysTrue())
+                  ? completedFuture(BoundPredicate.ALWAYS_TRUE)
+                  : getSnapshot(Duration.ZERO).thenApply(head -> head.bindPredicate(predicate));
+          return bound.thenCompose(
+              filter ->
+                  new ChangeReader(session).readChanges(afterVersion, throughVersion, filter));
+        });
+  }
+
+  public CompletableFuture<List<LeaseInfo>> getLeases() {
+    return session
+        .read(ReadRequest.newBuilder().setIncludesLeases(true))
+        .thenApply(response -> response.getLeasesList().stream().map(LeaseInfo::of).toList());
+  }
+
+  public CompletableFuture<DurableLease> openLease(Duration timeout) {
+    return Failures.guard(
+            () -> leases.openLease(session.getLeaseTarget(), HeldLease.Kind.DURABLE, timeout))
+        .thenApply(lease -> new DurableLease(lease, session.getScheduler()));
+  }
+
+  public CompletableFuture<Void> renewLease(long leaseId) {
+    return Failures.guard(
+        () ->
+            session
+                .getLeaseTarget()
+                .renewLease(RenewLease.newBuilder().setLeaseId(leaseId).build()));
+  }
+
+  public CompletableFuture<Void> releaseLease(long leaseId) {
+    return Failures.guard(() -> session.getLeaseTarget().closeLease(leaseId));
+  }
+
+  public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
+    return Futures.call(
+        () -> commitExistingFiles(DataChange.newBuilder(), FileList.of(files), batch, "append"));
+  }
+
+  public CompletableFuture<Committed> importFiles(
+      String location, Collection<DataFile> files, BatchId batch) {
+    DataChange.Builder change =
+        DataChange.newBuilder().setKind(DataChange.Kind.IMPORT).setImportLocation(location);
+    FileList list = FileList.of(files);
+    return catalog
+        .checkOutsideTables(location, list)
+        .thenCompose(unused -> commitExistingFiles(change, list, batch, "import"));
+  }
+
+  BatchId generateBatchId() {
+    return BatchId.generate(session.getScheduler().createUniqueId(), 0);
+  }
+
+  CompletableFuture<Committed> drop() {
+    CommitRequest.Builder request = CommitRequest.newBuilder();
+    request.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
+    return session.commit(session.labelRequest(request, generateBatchId(), "drop"));
+  }
+
+  private static ReadRequest.Builder selectVersion(long version) {
+    checkArgument(version >= 0, "version=%s must not be negative", version);
+    return ReadRequest.newBuilder().setVersion(version);
+  }
+
+  private CompletableFuture<PendingCommit> beginBlindCommit(String operation) {
+    return Failures.guard(appendLease::acquireLease)
+        .thenApply(lease -> new PendingCommit(session, lease, operation));
+  }
+
+  private CompletableFuture<AsyncTransaction> openTransaction(
+      Function<HeldLease, CompletableFuture<Snapshot>> readSnapshot) {
+    return Failures.guard(
+            () ->
+                leases.openLease(
+                    session.getLeaseTarget(), HeldLease.Kind.TRANSACTION, leaseTimeout))
+        .thenCompose(
+            lease ->
+                readSnapshot
+                    .apply(lease)
+                    .thenApply(snapshot -> new AsyncTransaction(session, lease, snapshot))
+                    .whenComplete(
+                        (transaction, failure) -> {
+                          if (failure != null) {
+                            var unused = lease.end();
+                          }
+                        }));
+  }
+
+  private CompletableFuture<Committed> commitExistingFiles(
+      DataChange.Builder change, FileList files, BatchId batch, String operation) {
+    Function<FileSet, CompletableFuture<Committed>> commitSet =
+        added -> {
+          CommitRequest.Builder request = CommitRequest.newBuilder();
+          request.getRecordBuilder().getEntryBuilder().setData(change.setAdded(added));
+          return session.commit(session.labelRequest(request, batch, operation));
+        };
+    if (files.getEncodedByteCount() <= MAX_INLINE_BYTE_COUNT) {
+      return commitSet.apply(FileSets.createInline(files));
+    }
+    return beginBlindCommit(operation)
+        .thenCompose(
+            staging ->
+                Failures.guard(() -> staging.stageFiles(files))
+                    .thenCompose(commitSet)
+                    .whenComplete(
+                        (committed, failure) -> {
+                          var unused = staging.close();
+                        }));
+  }
+
+  private CompletableFuture<Committed> attemptAlter(SchemaChange[] changes, int attemptCount) {
+    CompletableFuture<Committed> attempt =
+        getSnapshot(Duration.ZERO)
+            .thenCompose(
+                head -> {
+                  TableDefinition definition = head.getDefinition().applyChanges(changes);
+                  CommitRequest.Builder request = CommitRequest.newBuilder();
+                  request
+                      .getRecordBuilder()
+                      .getEntryBuilder()
+                      .getAlterBuilder()
+                      .setBaseDefinitionVersion(head.getDefinitionVersion())
+                      .setDefinition(definition.toProto());
+                  return session
+                      .commit(session.labelRequest(request, generateBatchId(), "alter"))
+                      .thenApply(
+                          committed -> {
+                            session.recordDefinition(committed.version(), definition);
+                            return committed;
+                          });
+                });
+    return attemptCount == MAX_ALTER_ATTEMPT_COUNT
+        ? attempt
+        : Futures.recover(
+            attempt,
+            CommitConflictException.class,
+            conflict -> attemptAlter(changes, attemptCount + 1));
+  }
+}

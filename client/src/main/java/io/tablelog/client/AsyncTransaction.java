@@ -1,0 +1,241 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.Reservation;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The non-blocking form of {@link Transaction}, whose methods state the contracts. Callbacks of its
+ * futures must not block.
+ */
+public final class AsyncTransaction {
+  private final TableSession session;
+  private final HeldLease lease;
+  private final PendingCommit commit;
+  private final Set<BoundPredicate> reads = new LinkedHashSet<>();
+  private final Set<BoundPredicate> compactionScans = new LinkedHashSet<>();
+  private Snapshot snapshot;
+  private long restoredVersion;
+
+  AsyncTransaction(TableSession session, HeldLease lease, Snapshot snapshot) {
+    this.session = session;
+    this.lease = lease;
+    this.commit = new PendingCommit(session, lease, "write");
+    this.snapshot = snapshot;
+  }
+
+  public synchronized Snapshot getSnapshot() {
+    long version = snapshot.getVersion();
+    return snapshot.withScanListener(predicate -> recordBoundRead(version, predicate));
+  }
+
+  public CompletableFuture<List<DataFile>> scanFiles(Predicate predicate) {
+    return getSnapshot().scanFilesAsync(predicate);
+  }
+
+  public synchronized void recordRead(Predicate predicate) {
+    recordBoundRead(snapshot.getVersion(), snapshot.bindPredicate(predicate));
+  }
+
+  public CompletableFuture<List<DataFile>> scanFilesForCompaction(Predicate predicate) {
+    return Futures.call(
+        () -> getSnapshot().withScanListener(this::recordCompactionScan).scanFilesAsync(predicate));
+  }
+
+  public FileAllocator getFileAllocator() {
+    return commit.getFileAllocator();
+  }
+
+  public void addFiles(Collection<DataFile> files) {
+    commit.addFiles(files);
+  }
+
+  public void removeFiles(Collection<DataFile> files) {
+    commit.removeFiles(files);
+  }
+
+  public void cancelAdditions(Collection<DataFile> files) {
+    commit.cancelAdditions(files);
+  }
+
+  public void cancelRemovals(Collection<DataFile> files) {
+    commit.cancelRemovals(files);
+  }
+
+  public void setOperation(String operation) {
+    commit.setOperation(operation);
+  }
+
+  public CompletableFuture<Void> declare(Predicate predicate) {
+    return Failures.guard(
+        () ->
+            lease.renew(
+                RenewLease.newBuilder()
+                    .setDeclaredPredicate(getSnapshot().bindPredicate(predicate).toProto())));
+  }
+
+  public CompletableFuture<Void> reserve(Predicate predicate, Duration duration) {
+    return Failures.guard(
+        () -> {
+          checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
+          return lease.renew(
+              RenewLease.newBuilder()
+                  .setReservation(
+                      Reservation.newBuilder()
+                          .setPredicate(getSnapshot().bindPredicate(predicate).toProto())
+                          .setDurationMs(duration.toMillis())));
+        });
+  }
+
+  public CompletableFuture<Void> checkConflicts() {
+    return Failures.guard(
+        () -> {
+          CommitRequest.Builder request = createRequest();
+          return commit
+              .stageFiles(commit.getRemovedFiles())
+              .thenCompose(
+                  removed -> {
+                    request
+                        .getRecordBuilder()
+                        .getEntryBuilder()
+                        .getDataBuilder()
+                        .setRemoved(removed);
+                    return session
+                        .getService()
+                        .checkConflicts(
+                            session.labelRequest(request, commit.generateBatchId(), "check"));
+                  })
+              .thenAccept(
+                  response -> {
+                    if (response.hasRefusal()) {
+                      throw Failures.translateRefusal(response.getRefusal());
+                    }
+                  });
+        });
+  }
+
+  public CompletableFuture<List<Change>> advance() {
+    return Failures.guard(
+        () ->
+            session
+                .readSnapshot(TableSession.selectHead(Duration.ZERO))
+                .thenCompose(this::advanceTo));
+  }
+
+  public CompletableFuture<Committed> commit(BatchId batch) {
+    // Built outside the commit's lock, which is always taken after this object's lock.
+    CommitRequest.Builder request = createRequest();
+    return commit.send(batch, () -> request);
+  }
+
+  public CompletableFuture<Committed> commitWithoutBatchId() {
+    return commit(commit.generateBatchId());
+  }
+
+  /** Releases the lease. The future never fails. */
+  public CompletableFuture<Void> close() {
+    return commit.close();
+  }
+
+  synchronized void setRestoredVersion(long version) {
+    restoredVersion = version;
+  }
+
+  private synchronized void recordBoundRead(long version, BoundPredicate predicate) {
+    commit.checkModifiable();
+    checkState(
+        version == snapshot.getVersion(),
+        "The transaction has advanced from version %s to %s",
+        version,
+        snapshot.getVersion());
+    checkState(compactionScans.isEmpty(), "A compaction cannot record reads");
+    reads.add(predicate);
+  }
+
+  private synchronized void recordCompactionScan(BoundPredicate predicate) {
+    commit.checkModifiable();
+    checkState(reads.isEmpty(), "A transaction that has recorded reads cannot become a compaction");
+    compactionScans.add(predicate);
+  }
+
+  private synchronized CommitRequest.Builder createRequest() {
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder().setReadVersion(snapshot.getVersion());
+    reads.forEach(predicate -> request.addReadPredicates(predicate.toProto()));
+    DataChange.Kind kind =
+        restoredVersion != 0
+            ? DataChange.Kind.RESTORE
+            : compactionScans.isEmpty() ? DataChange.Kind.WRITE : DataChange.Kind.COMPACTION;
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .setKind(kind)
+        .setRestoredVersion(restoredVersion)
+        .setTransactionLeaseId(lease.getId());
+    return request;
+  }
+
+  private synchronized CompletableFuture<List<Change>> advanceTo(Snapshot head) {
+    commit.checkModifiable();
+    long readVersion = snapshot.getVersion();
+    int readCount = reads.size();
+    BoundPredicate readSet = BoundPredicate.or(reads);
+    BoundPredicate scanned =
+        compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
+    Set<DataFile> removed = new HashSet<>(commit.getRemovedFiles());
+    BoundPredicate filter =
+        removed.stream().allMatch(scanned::mayMatch) ? scanned : BoundPredicate.ALWAYS_TRUE;
+    boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
+    java.util.function.Predicate<DataFile> isRelevant =
+        file -> readsAll || removed.contains(file) || readSet.mayMatch(file);
+    List<Change> changes = new ArrayList<>();
+    return new ChangeReader(session)
+        .forEachChange(
+            readVersion,
+            head.getVersion(),
+            filter,
+            change -> {
+              Change reduced =
+                  new Change(
+                      change.entry(),
+                      change.addedFiles().stream().filter(isRelevant).toList(),
+                      change.removedFiles().stream().filter(isRelevant).toList());
+              if (ChangeReader.hasEffect(reduced)) {
+                changes.add(reduced);
+              }
+            })
+        .thenApply(
+            unused -> {
+              finishAdvance(readVersion, readCount, head);
+              return Collections.unmodifiableList(changes);
+            });
+  }
+
+  private synchronized void finishAdvance(long readVersion, int readCount, Snapshot head) {
+    commit.checkModifiable();
+    // A read recorded meanwhile would move to the new version without its changes being reported.
+    checkState(
+        snapshot.getVersion() == readVersion && reads.size() == readCount,
+        "The transaction was used while advance() was running");
+    snapshot = head;
+  }
+}

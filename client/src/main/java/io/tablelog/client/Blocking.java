@@ -1,0 +1,86 @@
+package io.tablelog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the asynchronous API into the blocking one. */
+final class Blocking {
+  private static final Logger LOG = LoggerFactory.getLogger(Blocking.class);
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  private Blocking() {}
+
+  static <T> T await(CompletableFuture<T> future) {
+    return await(
+        future, cause -> new TablelogException("The calling thread was interrupted", cause));
+  }
+
+  private static <T> T await(
+      CompletableFuture<T> future,
+      Function<InterruptedException, TablelogException> describeInterrupt) {
+    try {
+      return future.get();
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw describeInterrupt.apply(interrupt);
+    } catch (ExecutionException failure) {
+      throw Failures.translate(requireNonNull(failure.getCause()));
+    }
+  }
+
+  static <T> T awaitCommit(CompletableFuture<T> future) {
+    return await(
+        future,
+        cause ->
+            new CommitOutcomeUnknownException(
+                "The calling thread was interrupted during a commit, whose outcome is unknown",
+                cause));
+  }
+
+  /** Waits briefly for leases to close. A lease that stays open only delays cleanup. */
+  static void awaitRelease(CompletableFuture<Void> released) {
+    try {
+      released.get(RELEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException failure) {
+      LOG.debug("A lease was not released, and will expire", failure);
+    }
+  }
+
+  /** Iterates lazily over pages. {@code readNext} returns null after the last page. */
+  static <P, T> Iterable<T> iteratePages(
+      Supplier<CompletableFuture<P>> readFirst,
+      Function<P, @Nullable CompletableFuture<P>> readNext,
+      Function<P, List<T>> getItems) {
+    Iterable<List<T>> pages =
+        () ->
+            new AbstractIterator<>() {
+              private @Nullable P page;
+
+              @Override
+              protected @Nullable List<T> computeNext() {
+                CompletableFuture<P> next = page == null ? readFirst.get() : readNext.apply(page);
+                if (next == null) {
+                  return endOfData();
+                }
+                page = await(next);
+                return getItems.apply(page);
+              }
+            };
+    return Iterables.concat(pages);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tablelog.client;
+
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectStore;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The tables of one warehouse. Thread-safe; its table handles share its connections and caches.
+ * Without servers, this process runs the commit loop itself.
+ */
+public final class Catalog implements AutoCloseable {
+  private final AsyncCatalog catalog;
+  private final LocalEngines engines;
+  private final Runnable closeResources;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  Catalog(AsyncCatalog catalog, LocalEngines engines, Runnable closeResources) {
+    this.catalog = catalog;
+    this.engines = engines;
+    this.closeResources = closeResources;
+  }
+
+  /** Opens a directory or {@code s3://bucket/prefix} in direct mode, with default settings. */
+  public static Catalog open(String warehouse) {
+    return builder().setWarehouse(warehouse).build();
+  }
+
+  public static CatalogBuilder builder() {
+    return new CatalogBuilder();
+  }
+
+  /** Returns the non-blocking view of this catalog. */
+  public AsyncCatalog getAsync() {
+    return catalog;
+  }
+
+  /**
+   * Creates an empty table.
+   *
+   * @throws TableExistsException if the name is in use
+   */
+  public Table createTable(String name, TableDefinition definition) {
+    return new Table(Blocking.awaitCommit(catalog.createTable(name, definition)), engines);
+  }
+
+  /**
+   * Returns a new handle, with its own lease and its own highest version seen.
+   *
+   * @throws TableNotFoundException if there is no such table
+   */
+  public Table loadTable(String name) {
+    return new Table(Blocking.await(catalog.loadTable(name)), engines);
+  }
+
+  /** Loads a handle whose renewals and retries are timed by {@code scheduler}. */
+  public Table loadTable(String name, Scheduler scheduler) {
+    return new Table(Blocking.await(catalog.loadTable(name, scheduler)), engines);
+  }
+
+  /** Returns the sorted names of the tables that the caller may read. */
+  public List<String> listTables() {
+    return Blocking.await(catalog.listTables());
+  }
+
+  /**
+   * Drops a table and closes its leases. Cleanup deletes its files after the retention period.
+   *
+   * @throws TableNotFoundException if there is no such table
+   */
+  public Committed dropTable(String name) {
+    return Blocking.awaitCommit(catalog.dropTable(name));
+  }
+
+  /** Returns the store whose keys are relative to the warehouse. */
+  public ObjectStore getObjectStore() {
+    return catalog.getObjectStore();
+  }
+
+  /** Releases all leases except durable ones, waits for a running checkpoint, and disconnects. */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      Blocking.awaitRelease(catalog.close());
+      engines.close();
+      closeResources.run();
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.routing.RoutingSettings;
+import io.tablelog.core.routing.ServerRouter;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.TableService;
+import io.tablelog.protocol.ConnectionSecurity;
+import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Configures a {@link Catalog}. Only the warehouse, or an object store, is required. */
+public final class CatalogBuilder {
+  private @Nullable String warehouse;
+  private @Nullable ObjectStore objectStore;
+  private Map<String, String> environment = System.getenv();
+  private List<String> servers = List.of();
+  private @Nullable Scheduler scheduler;
+  private @Nullable String owner;
+  private Duration leaseTimeout = ClientSettings.DEFAULT_LEASE_TIMEOUT;
+  private Duration requestTimeout = ClientSettings.DEFAULT_REQUEST_TIMEOUT;
+  private RoutingSettings routing = RoutingSettings.DEFAULT;
+  private boolean directFallback = true;
+  private Optional<String> token = Optional.empty();
+  private Optional<Boolean> usesTls = Optional.empty();
+  private Optional<Path> trustedCertificates = Optional.empty();
+
+  CatalogBuilder() {}
+
+  /** Sets a directory or {@code s3://bucket/prefix}. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setWarehouse(String warehouse) {
+    this.warehouse = warehouse;
+    return this;
+  }
+
+  /** Uses an open store as the warehouse. The catalog does not close it. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setObjectStore(ObjectStore objectStore) {
+    this.objectStore = objectStore;
+    return this;
+  }
+
+  /** Replaces the process's environment as the source of S3 settings and of credentials. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setEnvironment(Map<String, String> environment) {
+    this.environment = Map.copyOf(environment);
+    return this;
+  }
+
+  /** Sets all servers, as the {@code HOST:PORT} addresses of their own member lists. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setServers(List<String> servers) {
+    this.servers = servers.stream().map(String::strip).distinct().toList();
+    return this;
+  }
+
+  /** Replaces the source of time, randomness and threads. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setScheduler(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    return this;
+  }
+
+  /** Sets the label of this client's leases. The default has the user name and the process id. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setOwner(String owner) {
+    this.owner = owner;
+    return this;
+  }
+
+  /** Sets how long this process may be paused before its leases expire. The default is 1 hour. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setLeaseTimeout(Duration leaseTimeout) {
+    this.leaseTimeout = leaseTimeout;
+    return this;
+  }
+
+  /** Sets how long one request is retried. The default is 2 minutes. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setRequestTimeout(Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
+    return this;
+  }
+
+  /** Sets how many of a table's top-ranked servers share its reads. The default is 2. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setReadServerCount(int readServerCount) {
+    routing = new RoutingSettings(readServerCount, routing.silenceTimeout());
+    return this;
+  }
+
+  /** Sets how long a server may be silent before failover. The default is 300 ms. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setSilenceTimeout(Duration silenceTimeout) {
+    routing = new RoutingSettings(routing.readServerCount(), silenceTimeout);
+    return this;
+  }
+
+  /** Sets whether to use storage directly while no server is reachable. The default is true. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setDirectFallback(boolean directFallback) {
+    this.directFallback = directFallback;
+    return this;
+  }
+
+  /** Sets the token for the servers. The default is the variable {@code TABLELOG_TOKEN}. */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setToken(String token) {
+    this.token = Optional.of(token);
+    return this;
+  }
+
+  /**
+   * Turns TLS on or off. The default is the variable {@code TABLELOG_TLS}, or else on when there
+   * are trusted certificates or when a token goes to another host.
+   */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setTls(boolean usesTls) {
+    this.usesTls = Optional.of(usesTls);
+    return this;
+  }
+
+  /**
+   * Sets a PEM file that replaces the JVM's trust store. The default is the variable {@code
+   * TABLELOG_TRUSTED_CERTIFICATES}.
+   */
+  @CanIgnoreReturnValue
+  public CatalogBuilder setTrustedCertificates(Path trustedCertificates) {
+    this.trustedCertificates = Optional.of(trustedCertificates);
+    return this;
+  }
+
+  /** Creates the catalog, without contacting storage or a server. */
+  public Catalog build() {
+    Scheduler clientScheduler = scheduler == null ? SystemScheduler.getInstance() : scheduler;
+    ClientSettings settings =
+        new ClientSettings(
+            owner == null
+                ? System.getProperty("user.name") + ", pid " + ProcessHandle.current().pid()
+                : owner,
+            leaseTimeout,
+            requestTimeout);
+    Map<String, GrpcConnection> connections = new LinkedHashMap<>();
+    for (String server : servers) {
+      connections.put(server, new GrpcConnection(server, getSecurity(), clientScheduler));
+    }
+    ObjectStore store = openStore();
+    boolean ownsStore = objectStore == null;
+    LocalEngines engines = new LocalEngines(store, clientScheduler);
+    Supplier<TableService> services =
+        connections.isEmpty()
+            ? engines::getPool
+            : new ServerRouter(
+                    clientScheduler, connections, directFallback ? engines::getPool : null, routing)
+                ::createService;
+    return new Catalog(
+        new AsyncCatalog(clientScheduler, store, services, settings),
+        engines,
+        () -> {
+          for (GrpcConnection connection : connections.values()) {
+            connection.close();
+          }
+          if (ownsStore) {
+            store.close();
+          }
+        });
+  }
+
+  private ObjectStore openStore() {
+    if (objectStore != null) {
+      return objectStore;
+    }
+    if (warehouse == null) {
+      throw new IllegalArgumentException("A catalog needs a warehouse or an object store");
+    }
+    return ObjectStores.open(warehouse, environment);
+  }
+
+  private ConnectionSecurity getSecurity() {
+    return new ConnectionSecurity(
+        token.or(() -> findVariable("TABLELOG_TOKEN")),
+        usesTls.or(() -> findVariable("TABLELOG_TLS").map(CatalogBuilder::parseTlsVariable)),
+        trustedCertificates.or(() -> findVariable("TABLELOG_TRUSTED_CERTIFICATES").map(Path::of)));
+  }
+
+  private static boolean parseTlsVariable(String value) {
+    checkArgument(
+        value.equals("true") || value.equals("false"),
+        "TABLELOG_TLS=%s must be true or false",
+        value);
+    return value.equals("true");
+  }
+
+  private Optional<String> findVariable(String name) {
+    return Optional.ofNullable(environment.get(name)).filter(value -> !value.isEmpty());
+  }
+}

@@ -1,0 +1,138 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Reads the entries of a table, and loads their staged file lists. */
+final class ChangeReader {
+  /** A page of changes ends once its entries list this many files, which bounds its memory. */
+  private static final int PAGE_FILE_COUNT = 200_000;
+
+  private static final int LOAD_CONCURRENCY = 8;
+
+  private final TableSession session;
+
+  ChangeReader(TableSession session) {
+    this.session = session;
+  }
+
+  CompletableFuture<VersionPage<HistoryEntry>> readHistory(long afterVersion, long throughVersion) {
+    return readEntries(afterVersion, throughVersion, BoundPredicate.ALWAYS_TRUE)
+        .thenApply(
+            page ->
+                new VersionPage<>(
+                    page.getEntriesList().stream().map(HistoryEntry::of).toList(),
+                    page.getThroughVersion()));
+  }
+
+  CompletableFuture<VersionPage<Change>> readChanges(
+      long afterVersion, long throughVersion, BoundPredicate predicate) {
+    return readEntries(afterVersion, throughVersion, predicate)
+        .thenCompose(
+            page -> {
+              List<TimestampedEntry> entries = limitFileCount(page.getEntriesList());
+              long coveredVersion =
+                  entries.size() == page.getEntriesCount()
+                      ? page.getThroughVersion()
+                      : entries.get(entries.size() - 1).getEntry().getVersion();
+              return Futures.mapConcurrently(
+                      entries, LOAD_CONCURRENCY, entry -> loadChange(entry, predicate))
+                  .thenApply(
+                      changes ->
+                          new VersionPage<>(
+                              predicate.equals(BoundPredicate.ALWAYS_TRUE)
+                                  ? changes
+                                  : changes.stream().filter(ChangeReader::hasEffect).toList(),
+                              coveredVersion));
+            });
+  }
+
+  /** Passes all the changes in a range to {@code consumer}, in version order. */
+  CompletableFuture<Void> forEachChange(
+      long afterVersion, long throughVersion, BoundPredicate predicate, Consumer<Change> consumer) {
+    AtomicLong coveredVersion = new AtomicLong(afterVersion);
+    return Futures.loop(
+        () ->
+            readChanges(coveredVersion.get(), throughVersion, predicate)
+                .thenApply(
+                    page -> {
+                      page.items().forEach(consumer);
+                      coveredVersion.set(page.throughVersion());
+                      return page.throughVersion() < throughVersion;
+                    }));
+  }
+
+  /** Returns false for a data change that lists no file. */
+  static boolean hasEffect(Change change) {
+    return !change.addedFiles().isEmpty()
+        || !change.removedFiles().isEmpty()
+        || change.entry().definition().isPresent()
+        || change.entry().kind() == HistoryEntry.Kind.DROP;
+  }
+
+  private CompletableFuture<ChangesResponse> readEntries(
+      long afterVersion, long throughVersion, BoundPredicate predicate) {
+    checkArgument(
+        0 <= afterVersion && afterVersion <= throughVersion,
+        "afterVersion=%s must be from 0 to throughVersion=%s",
+        afterVersion,
+        throughVersion);
+    if (afterVersion == throughVersion) {
+      return completedFuture(
+          ChangesResponse.newBuilder().setThroughVersion(throughVersion).build());
+    }
+    ChangesRequest.Builder request =
+        ChangesRequest.newBuilder()
+            .setTable(session.getName())
+            .setAfterVersion(afterVersion)
+            .setThroughVersion(throughVersion);
+    if (!predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
+      request.setPredicate(predicate.toProto());
+    }
+    return session.getService().readChanges(request.build());
+  }
+
+  private static List<TimestampedEntry> limitFileCount(List<TimestampedEntry> entries) {
+    int entryCount = 0;
+    for (long fileCount = 0;
+        entryCount < entries.size() && fileCount < PAGE_FILE_COUNT;
+        entryCount++) {
+      DataChange data = entries.get(entryCount).getEntry().getData();
+      fileCount += data.getAdded().getFileCount() + data.getRemoved().getFileCount();
+    }
+    return entries.subList(0, entryCount);
+  }
+
+  private CompletableFuture<Change> loadChange(TimestampedEntry entry, BoundPredicate predicate) {
+    DataChange data = entry.getEntry().getData();
+    return loadFiles(data.getAdded(), predicate)
+        .thenCombine(
+            loadFiles(data.getRemoved(), predicate),
+            (added, removed) -> new Change(HistoryEntry.of(entry), added, removed));
+  }
+
+  private CompletableFuture<List<DataFile>> loadFiles(FileSet files, BoundPredicate predicate) {
+    boolean keepsAll = predicate.equals(BoundPredicate.ALWAYS_TRUE);
+    return FileSets.load(
+            files, session.getParts(), part -> keepsAll || FileSets.mayMatch(part, predicate))
+        .thenApply(
+            lists ->
+                lists.stream()
+                    .flatMap(List::stream)
+                    .filter(file -> keepsAll || predicate.mayMatch(file))
+                    .toList());
+  }
+}

@@ -1,0 +1,25 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The settings of an {@link AsyncCatalog}.
+ *
+ * @param owner labels this client's leases
+ * @param leaseTimeout how long this process may be paused or cut off before cleanup may delete its
+ *     uncommitted files
+ * @param requestTimeout how long one request is retried
+ */
+public record ClientSettings(String owner, Duration leaseTimeout, Duration requestTimeout) {
+  public static final Duration DEFAULT_LEASE_TIMEOUT = Duration.ofHours(1);
+  public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofMinutes(2);
+
+  public ClientSettings {
+    checkArgument(
+        leaseTimeout.toMillis() > 0, "leaseTimeout=%s must be at least 1 ms", leaseTimeout);
+    checkArgument(
+        requestTimeout.toMillis() > 0, "requestTimeout=%s must be at least 1 ms", requestTimeout);
+  }
+}

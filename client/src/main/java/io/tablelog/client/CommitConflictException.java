@@ -1,0 +1,33 @@
+package io.tablelog.client;
+
+import com.google.common.collect.ImmutableList;
+import io.tablelog.core.file.DataFile;
+import java.util.List;
+
+/**
+ * Something that the transaction read or removes changed after its read version. Call {@link
+ * Transaction#advance} and redo what changed, or begin a new transaction.
+ */
+public final class CommitConflictException extends CommitRefusedException {
+  private static final long serialVersionUID = 1;
+
+  private final long conflictingVersion;
+  private final ImmutableList<DataFile> conflictingFiles;
+
+  CommitConflictException(
+      String message, long conflictingVersion, List<DataFile> conflictingFiles) {
+    super(message);
+    this.conflictingVersion = conflictingVersion;
+    this.conflictingFiles = ImmutableList.copyOf(conflictingFiles);
+  }
+
+  /** Returns the version that caused the conflict, or 0 if only the files are known. */
+  public long getConflictingVersion() {
+    return conflictingVersion;
+  }
+
+  /** Returns some of the files that caused the conflict. Each names its partition. */
+  public List<DataFile> getConflictingFiles() {
+    return conflictingFiles;
+  }
+}

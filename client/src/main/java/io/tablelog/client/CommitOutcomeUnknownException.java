@@ -1,0 +1,13 @@
+package io.tablelog.client;
+
+/**
+ * The commit may have happened, or may still happen. Commit again with the same batch id, from this
+ * process or from a rerun. Never delete the files.
+ */
+public final class CommitOutcomeUnknownException extends TablelogException {
+  private static final long serialVersionUID = 1;
+
+  CommitOutcomeUnknownException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,17 @@
+package io.tablelog.client;
+
+/** The commit did not happen, and no copy of its request can ever land. */
+public abstract sealed class CommitRefusedException extends TablelogException
+    permits CommitConflictException,
+        FilesAlreadyAddedException,
+        LeaseClosedException,
+        SourceIdMismatchException,
+        TableDroppedException,
+        TableExistsException,
+        VersionExpiredException {
+  private static final long serialVersionUID = 1;
+
+  CommitRefusedException(String message) {
+    super(message, null);
+  }
+}

@@ -1,0 +1,86 @@
+package io.tablelog.client;
+
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.lease.RefusalException;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.storage.StorageException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Maps the core's failures to the public exceptions. */
+final class Failures {
+  private Failures() {}
+
+  /** Runs an operation that commits no entry, and translates its failure. */
+  static <T> CompletableFuture<T> guard(Supplier<CompletableFuture<T>> operation) {
+    return Futures.call(operation)
+        .exceptionally(
+            failure -> {
+              throw translate(failure);
+            });
+  }
+
+  static RuntimeException translate(Throwable wrapped) {
+    Throwable failure = Futures.unwrap(wrapped);
+    if (failure instanceof RefusalException refused) {
+      return translateRefusal(refused.getRefusal());
+    }
+    if (failure instanceof StorageException storage && storage.isRetryable()) {
+      return new TableUnavailableException(getMessage(failure), failure);
+    }
+    if (failure instanceof ServiceException service) {
+      String message = getMessage(failure);
+      return switch (service.getCode()) {
+        case INVALID_REQUEST -> new IllegalArgumentException(message, failure);
+        case PERMISSION_DENIED -> new PermissionDeniedException(message);
+        case VERSION_UNAVAILABLE -> new VersionUnavailableException(message);
+        case OVERLOADED, STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE ->
+            new TableUnavailableException(message, failure);
+        case INTERNAL -> new TablelogException(message, failure);
+      };
+    }
+    return failure instanceof TablelogException
+            || failure instanceof IllegalArgumentException
+            || failure instanceof IllegalStateException
+        ? (RuntimeException) failure
+        : new TablelogException(getMessage(failure), failure);
+  }
+
+  /** Translates the failure of a request to commit an entry. Anything inconclusive is unknown. */
+  static RuntimeException translateCommitFailure(Throwable failure) {
+    RuntimeException translated = translate(failure);
+    boolean isConclusive =
+        translated instanceof CommitRefusedException
+            || translated instanceof PermissionDeniedException
+            || (Futures.unwrap(failure) instanceof ServiceException service
+                && service.getCode() == ServiceException.Code.INVALID_REQUEST);
+    return isConclusive
+        ? translated
+        : new CommitOutcomeUnknownException(
+            "The commit's outcome is unknown; retry with the same batch id: "
+                + getMessage(translated),
+            translated);
+  }
+
+  static CommitRefusedException translateRefusal(Refusal refusal) {
+    String message = refusal.getMessage();
+    return switch (refusal.getReason()) {
+      case CONFLICT, FILE_NOT_LIVE, SUPERSEDED, UNRECOGNIZED ->
+          new CommitConflictException(
+              message, refusal.getVersion(), FileList.fromBytes(refusal.getFiles()));
+      case LEASE_CLOSED -> new LeaseClosedException(message);
+      case SOURCE_MISMATCH -> new SourceIdMismatchException(message, refusal.getVersion());
+      case TABLE_DROPPED -> new TableDroppedException(message);
+      case TABLE_EXISTS -> new TableExistsException(message);
+      case ALREADY_ADDED -> new FilesAlreadyAddedException(message);
+      case VERSION_EXPIRED -> new VersionExpiredException(message);
+    };
+  }
+
+  private static String getMessage(Throwable failure) {
+    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+  }
+}

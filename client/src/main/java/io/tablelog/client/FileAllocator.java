@@ -1,0 +1,38 @@
+package io.tablelog.client;
+
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the data files of one commit. It is thread-safe, does no I/O, and may be serialized and
+ * sent to other processes. All of its files that are ever committed must be in the same commit;
+ * cleanup deletes the others after the lease closes.
+ */
+public final class FileAllocator implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private final Upload upload;
+  private final transient @Nullable Scheduler scheduler;
+
+  FileAllocator(Upload upload, Scheduler scheduler) {
+    this.upload = upload;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns a new path, which is a key in {@link Table#getObjectStore}. Use a new path for each
+   * attempt to write a file.
+   */
+  public String allocatePath() {
+    return upload.createDataKey(
+        (scheduler == null ? SystemScheduler.getInstance() : scheduler).createUniqueId());
+  }
+
+  /** Returns the lease that protects the files. */
+  public long getLeaseId() {
+    return upload.leaseId();
+  }
+}

@@ -1,0 +1,71 @@
+package io.tablelog.client;
+
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * One commit, without its files.
+ *
+ * @param timestamp the committing process's wall clock; never lower than the previous version's
+ * @param logSequence the log object that holds the entry
+ * @param operation the writer's label, such as "append" or "merge"
+ * @param principal the caller that a server authenticated, or empty
+ * @param definition the new definition, for {@link Kind#CREATE} and {@link Kind#ALTER}
+ */
+public record HistoryEntry(
+    long version,
+    Instant timestamp,
+    long logSequence,
+    Kind kind,
+    String operation,
+    BatchId batch,
+    String principal,
+    FileTotals added,
+    FileTotals removed,
+    Optional<TableDefinition> definition) {
+  /** What a commit does to the table. */
+  public enum Kind {
+    CREATE,
+    ALTER,
+    DROP,
+    /** Adds, changes or deletes rows. */
+    WRITE,
+    /** Keeps the same rows in other files. */
+    COMPACTION,
+    RESTORE,
+    IMPORT
+  }
+
+  static HistoryEntry of(TimestampedEntry timestamped) {
+    Entry entry = timestamped.getEntry();
+    Optional<TableDefinitionProto> definition =
+        entry.hasCreate()
+            ? Optional.of(entry.getCreate())
+            : entry.hasAlter() ? Optional.of(entry.getAlter().getDefinition()) : Optional.empty();
+    return new HistoryEntry(
+        entry.getVersion(),
+        Instant.ofEpochMilli(timestamped.getTimestampMs()),
+        timestamped.getLogSequence(),
+        getKind(entry),
+        entry.getOperation(),
+        new BatchId(
+            entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId()),
+        entry.getPrincipal(),
+        FileTotals.of(entry.getData().getAdded()),
+        FileTotals.of(entry.getData().getRemoved()),
+        definition.map(TableDefinition::fromProto));
+  }
+
+  private static Kind getKind(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case CREATE -> Kind.CREATE;
+      case ALTER -> Kind.ALTER;
+      case DROP -> Kind.DROP;
+      case DATA, CHANGE_NOT_SET -> Kind.valueOf(entry.getData().getKind().name());
+    };
+  }
+}

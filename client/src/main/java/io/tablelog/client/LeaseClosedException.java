@@ -1,0 +1,10 @@
+package io.tablelog.client;
+
+/** The lease has closed, so cleanup may have deleted its files. Write the files again. */
+public final class LeaseClosedException extends CommitRefusedException {
+  private static final long serialVersionUID = 1;
+
+  LeaseClosedException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,200 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The files and the lease of one commit, from its beginning to its outcome. Thread-safe. */
+final class PendingCommit {
+  private final TableSession session;
+  private final HeldLease lease;
+  private final Upload upload;
+  private final Map<String, DataFile> added = new LinkedHashMap<>();
+  private final Map<String, DataFile> removed = new LinkedHashMap<>();
+  private String operation;
+  private @Nullable CompletableFuture<Void> release;
+
+  /** Set while a request may land. Until it is refused, only that request may be sent. */
+  private @Nullable SentRequest sent;
+
+  private record SentRequest(BatchId batch, CompletableFuture<CommitRequest> request) {}
+
+  /** Takes over one user of {@code lease}. */
+  PendingCommit(TableSession session, HeldLease lease, String operation) {
+    this.session = session;
+    this.lease = lease;
+    this.upload = lease.allocateUpload();
+    this.operation = operation;
+  }
+
+  FileAllocator getFileAllocator() {
+    return new FileAllocator(upload, session.getScheduler());
+  }
+
+  BatchId generateBatchId() {
+    return BatchId.generate("lease-" + upload.leaseId(), upload.number());
+  }
+
+  synchronized void checkModifiable() {
+    checkState(sent == null, "The commit has been sent, so it cannot be modified");
+    checkState(release == null, "The commit is closed");
+  }
+
+  synchronized void setOperation(String operation) {
+    checkModifiable();
+    this.operation = operation;
+  }
+
+  synchronized void addFiles(Collection<DataFile> files) {
+    putFiles(added, files);
+  }
+
+  synchronized void removeFiles(Collection<DataFile> files) {
+    putFiles(removed, files);
+  }
+
+  synchronized void cancelAdditions(Collection<DataFile> files) {
+    checkModifiable();
+    files.forEach(file -> added.remove(file.getPath()));
+  }
+
+  synchronized void cancelRemovals(Collection<DataFile> files) {
+    checkModifiable();
+    files.forEach(file -> removed.remove(file.getPath()));
+  }
+
+  synchronized List<DataFile> getRemovedFiles() {
+    return List.copyOf(removed.values());
+  }
+
+  /** Stages a large list under a new upload, so that a refused attempt leaves only orphans. */
+  CompletableFuture<FileSet> stageFiles(List<DataFile> files) {
+    return files.isEmpty()
+        ? completedFuture(FileSet.getDefaultInstance())
+        : FileSets.stage(files, new PartWriter(session.getParts(), lease.allocateUpload()));
+  }
+
+  /** Commits the files in the request that {@code template} starts. */
+  CompletableFuture<Committed> send(BatchId batch, Supplier<CommitRequest.Builder> template) {
+    return Futures.call(
+        () -> {
+          SentRequest attempt = prepareRequest(batch, template);
+          return attempt
+              .request()
+              .exceptionally(
+                  failure -> {
+                    forgetRequest(attempt);
+                    throw Futures.unwrap(failure) instanceof IllegalArgumentException invalid
+                        ? invalid
+                        : Failures.translateCommitFailure(failure);
+                  })
+              .thenCompose(
+                  request -> {
+                    long sentNanos = session.getScheduler().getNanoTime();
+                    return session
+                        .commit(request)
+                        .whenComplete(
+                            (committed, failure) -> {
+                              if (failure == null) {
+                                recordCommit(
+                                    request.getRecord().getEntry().getData(), committed, sentNanos);
+                              } else {
+                                recordFailure(attempt, Futures.unwrap(failure));
+                              }
+                            });
+                  });
+        });
+  }
+
+  /** Gives up the lease. Idempotent; the future never fails. */
+  synchronized CompletableFuture<Void> close() {
+    if (release == null) {
+      release = lease.removeUser();
+    }
+    return release;
+  }
+
+  private synchronized SentRequest prepareRequest(
+      BatchId batch, Supplier<CommitRequest.Builder> template) {
+    if (sent != null) {
+      checkState(
+          sent.batch().equals(batch),
+          "The commit was sent as %s, so it cannot be sent as %s",
+          sent.batch(),
+          batch);
+      return sent;
+    }
+    checkModifiable();
+    CommitRequest.Builder request = template.get();
+    String label = operation;
+    CompletableFuture<CommitRequest> staged =
+        stageFiles(List.copyOf(added.values()))
+            .thenCombine(
+                stageFiles(getRemovedFiles()),
+                (addedSet, removedSet) -> {
+                  request
+                      .getRecordBuilder()
+                      .getEntryBuilder()
+                      .getDataBuilder()
+                      .setAdded(addedSet)
+                      .setRemoved(removedSet);
+                  return session.labelRequest(request, batch, label);
+                });
+    sent = new SentRequest(batch, staged);
+    return sent;
+  }
+
+  private void recordCommit(DataChange change, Committed committed, long sentNanos) {
+    if (!committed.duplicate()) {
+      if (change.getTransactionLeaseId() != 0) {
+        lease.recordClosure();
+      } else if (change.getAdded().getFileCount() > 0) {
+        lease.recordRenewal(sentNanos);
+      }
+    }
+    var unused = close();
+  }
+
+  private void recordFailure(SentRequest attempt, Throwable failure) {
+    if (failure instanceof LeaseClosedException || failure instanceof TableDroppedException) {
+      lease.recordClosure();
+    }
+    if (failure instanceof CommitRefusedException || failure instanceof IllegalArgumentException) {
+      forgetRequest(attempt);
+    }
+  }
+
+  private synchronized void forgetRequest(SentRequest attempt) {
+    if (attempt.equals(sent)) {
+      sent = null;
+    }
+  }
+
+  private void putFiles(Map<String, DataFile> filesByPath, Collection<DataFile> files) {
+    checkModifiable();
+    for (DataFile file : files) {
+      String path = file.getPath();
+      DataFile previous = filesByPath.putIfAbsent(path, file);
+      checkArgument(
+          previous == null || previous.equals(file),
+          "File %s is listed twice with different metadata",
+          path);
+    }
+  }
+}

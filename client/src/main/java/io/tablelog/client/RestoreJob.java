@@ -1,0 +1,97 @@
+package io.tablelog.client;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Commits the difference between the head and a retained version. */
+final class RestoreJob {
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration RESERVATION_DURATION = Duration.ofSeconds(10);
+
+  /** Reading one entry from the log costs about as much as scanning this many files. */
+  private static final int FILES_PER_ENTRY = 100;
+
+  private final TableSession session;
+  private final AsyncTransaction transaction;
+  private final Snapshot target;
+  private final Set<DataFile> additions = new LinkedHashSet<>();
+  private final Set<DataFile> removals = new LinkedHashSet<>();
+
+  RestoreJob(TableSession session, AsyncTransaction transaction, Snapshot target) {
+    this.session = session;
+    this.transaction = transaction;
+    this.target = target;
+  }
+
+  CompletableFuture<Committed> commitRestore(BatchId batch) {
+    transaction.setOperation("restore");
+    transaction.setRestoredVersion(target.getVersion());
+    transaction.recordRead(Predicates.alwaysTrue());
+    return computeDifference().thenCompose(unused -> attemptCommit(batch, 1));
+  }
+
+  private CompletableFuture<Void> computeDifference() {
+    Snapshot head = transaction.getSnapshot();
+    long entryCount = head.getVersion() - target.getVersion();
+    if (entryCount <= FILES_PER_ENTRY
+        || entryCount * FILES_PER_ENTRY < head.getFileCount() + target.getFileCount()) {
+      return new ChangeReader(session)
+          .forEachChange(
+              target.getVersion(), head.getVersion(), BoundPredicate.ALWAYS_TRUE, this::undoChange);
+    }
+    return target
+        .scanFilesAsync(Predicates.alwaysTrue())
+        .thenAcceptBoth(
+            head.scanFilesAsync(Predicates.alwaysTrue()),
+            (targetFiles, headFiles) -> {
+              additions.addAll(targetFiles);
+              headFiles.forEach(this::undoAddition);
+            });
+  }
+
+  private void undoChange(Change change) {
+    for (DataFile file : change.removedFiles()) {
+      if (!removals.remove(file)) {
+        additions.add(file);
+      }
+    }
+    change.addedFiles().forEach(this::undoAddition);
+  }
+
+  private void undoAddition(DataFile file) {
+    if (!additions.remove(file)) {
+      removals.add(file);
+    }
+  }
+
+  private CompletableFuture<Committed> attemptCommit(BatchId batch, int attemptCount) {
+    transaction.addFiles(additions);
+    transaction.removeFiles(removals);
+    return Futures.recover(
+        transaction.commit(batch),
+        CommitConflictException.class,
+        conflict -> {
+          if (attemptCount == MAX_ATTEMPT_COUNT) {
+            throw conflict;
+          }
+          transaction.cancelAdditions(additions);
+          transaction.cancelRemovals(removals);
+          // Catching up first keeps the reservation short.
+          return catchUp()
+              .thenCompose(
+                  unused -> transaction.reserve(Predicates.alwaysTrue(), RESERVATION_DURATION))
+              .thenCompose(unused -> catchUp())
+              .thenCompose(unused -> attemptCommit(batch, attemptCount + 1));
+        });
+  }
+
+  private CompletableFuture<Void> catchUp() {
+    return transaction.advance().thenAccept(changes -> changes.forEach(this::undoChange));
+  }
+}

@@ -1,0 +1,130 @@
+package io.tablelog.client;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One committed version of a table. Immutable and thread-safe. Scans fail with {@link
+ * VersionUnavailableException} once the version is no longer retained.
+ */
+public final class Snapshot {
+  private final TableSession session;
+  private final ReadResponse description;
+  private final TableDefinition definition;
+  private final Consumer<BoundPredicate> scanListener;
+
+  Snapshot(
+      TableSession session,
+      ReadResponse description,
+      TableDefinition definition,
+      Consumer<BoundPredicate> scanListener) {
+    this.session = session;
+    this.description = description;
+    this.definition = definition;
+    this.scanListener = scanListener;
+  }
+
+  public long getVersion() {
+    return description.getVersion();
+  }
+
+  /** Returns when this version was committed. */
+  public Instant getTimestamp() {
+    return Instant.ofEpochMilli(description.getTimestampMs());
+  }
+
+  public TableDefinition getDefinition() {
+    return definition;
+  }
+
+  /** Returns the version that set the definition. */
+  public long getDefinitionVersion() {
+    return description.getDefinitionVersion();
+  }
+
+  /** Returns the version that created the table. */
+  public long getIncarnation() {
+    return description.getIncarnation();
+  }
+
+  /** Returns the oldest version that was readable when this snapshot was taken. */
+  public long getOldestRetainedVersion() {
+    return Math.max(description.getOldestRetainedVersion(), getIncarnation());
+  }
+
+  public long getFileCount() {
+    return description.getFileCount();
+  }
+
+  public long getRowCount() {
+    return description.getRowCount();
+  }
+
+  public long getByteCount() {
+    return description.getByteCount();
+  }
+
+  /** Returns the newest log object that the responder had applied. */
+  public long getLogSequence() {
+    return description.getLogSequence();
+  }
+
+  /** Returns the last log object that the newest checkpoint summarizes, or 0. */
+  public long getCheckpointSequence() {
+    return description.getCheckpointSequence();
+  }
+
+  /**
+   * Returns every file that may hold a row which matches {@code predicate}.
+   *
+   * @throws IllegalArgumentException if {@code predicate} does not fit the schema
+   */
+  public List<DataFile> scanFiles(Predicate predicate) {
+    return Blocking.await(scanFilesAsync(predicate));
+  }
+
+  /** The non-blocking form of {@link #scanFiles}. */
+  public CompletableFuture<List<DataFile>> scanFilesAsync(Predicate predicate) {
+    return Futures.call(() -> session.scanFiles(getVersion(), beginScan(predicate)));
+  }
+
+  /** Returns the files of {@link #scanFiles}, fetching one page at a time. */
+  public Iterable<DataFile> iterateFiles(Predicate predicate) {
+    BoundPredicate bound = beginScan(predicate);
+    return Blocking.iteratePages(
+        () -> session.readPage(getVersion(), bound, ByteString.EMPTY),
+        page ->
+            page.getResumeToken().isEmpty()
+                ? null
+                : session.readPage(getVersion(), bound, page.getResumeToken()),
+        page -> FileList.fromBytes(page.getFiles()));
+  }
+
+  Snapshot withScanListener(Consumer<BoundPredicate> listener) {
+    return new Snapshot(session, description, definition, listener);
+  }
+
+  BoundPredicate bindPredicate(Predicate predicate) {
+    return predicate.bind(definition.getSchema());
+  }
+
+  boolean belongsTo(TableSession other) {
+    return session.getName().equals(other.getName()) && getIncarnation() == other.getIncarnation();
+  }
+
+  private BoundPredicate beginScan(Predicate predicate) {
+    BoundPredicate bound = bindPredicate(predicate);
+    scanListener.accept(bound);
+    return bound;
+  }
+}

@@ -1,0 +1,222 @@
+package io.tablelog.client;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/**
+ * A thread-safe handle on one table. Reads of the head never return a version older than one that
+ * the handle has read or committed. Handles are cheap, and need no closing.
+ *
+ * <p>Calls block, and retry until the catalog's request timeout. Reads then throw {@link
+ * TableUnavailableException}; commits have the outcomes of {@link TableWrite#commit}. Invalid
+ * arguments throw {@link IllegalArgumentException}.
+ */
+public final class Table {
+  private final AsyncTable table;
+  private final LocalEngines engines;
+
+  Table(AsyncTable table, LocalEngines engines) {
+    this.table = table;
+    this.engines = engines;
+  }
+
+  /** Returns the non-blocking view of this handle. */
+  public AsyncTable getAsync() {
+    return table;
+  }
+
+  public String getName() {
+    return table.getName();
+  }
+
+  /** Returns the newest definition that this handle has seen, without I/O. */
+  public TableDefinition getDefinition() {
+    return table.getDefinition();
+  }
+
+  /** Returns the store whose keys are relative to the table's root. */
+  public ObjectStore getObjectStore() {
+    return table.getObjectStore();
+  }
+
+  /** Returns the absolute path or URI of the table's root, without a trailing slash. */
+  public String getLocation() {
+    return table.getLocation();
+  }
+
+  /** Returns the absolute path or URI of {@code file}. */
+  public String getLocation(DataFile file) {
+    return table.getLocation(file);
+  }
+
+  /** Returns the head, which includes every commit acknowledged before this call. */
+  public Snapshot getSnapshot() {
+    return getSnapshot(Duration.ZERO);
+  }
+
+  /** Returns a version that was the head at most {@code maxStaleness} ago. */
+  public Snapshot getSnapshot(Duration maxStaleness) {
+    return Blocking.await(table.getSnapshot(maxStaleness));
+  }
+
+  /**
+   * Returns a retained version.
+   *
+   * @throws VersionUnavailableException if {@code version} is not committed or not retained
+   */
+  public Snapshot getSnapshotAt(long version) {
+    return Blocking.await(table.getSnapshotAt(version));
+  }
+
+  /** Returns the newest version committed at or before {@code time}, if it is retained. */
+  public Snapshot getSnapshotAt(Instant time) {
+    return Blocking.await(table.getSnapshotAt(time));
+  }
+
+  /** Returns the head and its files that may match. One round trip, unless the plan is paged. */
+  public ScanPlan planScan(Predicate predicate) {
+    return planScan(predicate, Duration.ZERO);
+  }
+
+  /** Plans on a version that was the head at most {@code maxStaleness} ago. */
+  public ScanPlan planScan(Predicate predicate, Duration maxStaleness) {
+    return Blocking.await(planScanAsync(predicate, maxStaleness));
+  }
+
+  /** The non-blocking form of {@link #planScan}. Zero {@code maxStaleness} is linearizable. */
+  public CompletableFuture<ScanPlan> planScanAsync(Predicate predicate, Duration maxStaleness) {
+    return table.planScan(predicate, maxStaleness);
+  }
+
+  /** Begins a blind append. Does no I/O while the handle's lease is open. */
+  public Append beginAppend() {
+    return Blocking.await(beginAppendAsync());
+  }
+
+  /** The non-blocking form of {@link #beginAppend}. */
+  public CompletableFuture<Append> beginAppendAsync() {
+    return table.beginAppend();
+  }
+
+  /** Begins a transaction that reads the head. */
+  public Transaction beginTransaction() {
+    return new Transaction(Blocking.await(table.beginTransaction()));
+  }
+
+  /**
+   * Begins a transaction that reads {@code snapshot}. Unlike the head, an older version may expire
+   * while the transaction runs.
+   */
+  public Transaction beginTransaction(Snapshot snapshot) {
+    return new Transaction(Blocking.await(table.beginTransaction(snapshot)));
+  }
+
+  /** Applies {@code changes} in order to the newest definition, as one commit. */
+  public Committed alter(SchemaChange... changes) {
+    return Blocking.awaitCommit(table.alter(List.of(changes)));
+  }
+
+  /**
+   * Commits a new version with the files of the retained {@code version}. The definition and the
+   * committed batch ids stay. On a busy table, other writers are delayed briefly.
+   */
+  public Committed restore(long version, BatchId batch) {
+    return Blocking.awaitCommit(table.restore(version, batch));
+  }
+
+  /** Restores {@code version} without a batch id. */
+  public Committed restore(long version) {
+    return restore(version, table.generateBatchId());
+  }
+
+  /** Looks up a writer id and batch number, so that a rerun can skip its work. */
+  public Optional<CommittedBatch> findBatch(BatchId batch) {
+    return Blocking.await(table.findBatch(batch));
+  }
+
+  /** Returns the commits in ({@code afterVersion}, {@code throughVersion}], a page at a time. */
+  public Iterable<HistoryEntry> readHistory(long afterVersion, long throughVersion) {
+    return iterateVersions(
+        afterVersion, throughVersion, after -> table.readHistory(after, throughVersion));
+  }
+
+  /**
+   * Returns the commits in ({@code afterVersion}, {@code throughVersion}], a page at a time, with
+   * their files that may match {@code predicate}. Unless the predicate is always true, data changes
+   * without such a file are omitted. To resume, pass the last version processed.
+   */
+  public Iterable<Change> readChanges(long afterVersion, long throughVersion, Predicate predicate) {
+    return iterateVersions(
+        afterVersion, throughVersion, after -> table.readChanges(after, throughVersion, predicate));
+  }
+
+  /** Returns the open leases. */
+  public List<LeaseInfo> getLeases() {
+    return Blocking.await(table.getLeases());
+  }
+
+  /** Opens a lease that outlives this process by {@code timeout}. */
+  public DurableLease openLease(Duration timeout) {
+    return Blocking.await(table.openLease(timeout));
+  }
+
+  /**
+   * Renews a lease once.
+   *
+   * @throws LeaseClosedException if it has closed
+   */
+  public void renewLease(long leaseId) {
+    Blocking.await(table.renewLease(leaseId));
+  }
+
+  /** Closes a lease, unless it is closed. Its uncommitted files can no longer be committed. */
+  public void releaseLease(long leaseId) {
+    Blocking.await(table.releaseLease(leaseId));
+  }
+
+  /** Appends files that were written under any open leases, such as {@link DurableLease}s. */
+  public Committed commitFiles(Collection<DataFile> files, BatchId batch) {
+    return Blocking.awaitCommit(table.commitFiles(files, batch));
+  }
+
+  /**
+   * Adds existing files in place. Cleanup never deletes them.
+   *
+   * @param location the absolute directory or URI that contains the files, outside any table
+   * @param files with absolute locations as paths
+   * @throws FilesAlreadyAddedException if {@code location} overlaps an earlier import
+   */
+  public Committed importFiles(String location, Collection<DataFile> files, BatchId batch) {
+    return Blocking.awaitCommit(table.importFiles(location, files, batch));
+  }
+
+  /** Imports without a batch id. */
+  public Committed importFiles(String location, Collection<DataFile> files) {
+    return importFiles(location, files, table.generateBatchId());
+  }
+
+  LocalEngines getEngines() {
+    return engines;
+  }
+
+  private static <T> Iterable<T> iterateVersions(
+      long afterVersion,
+      long throughVersion,
+      LongFunction<CompletableFuture<VersionPage<T>>> readPage) {
+    return Blocking.iteratePages(
+        () -> readPage.apply(afterVersion),
+        page ->
+            page.throughVersion() >= throughVersion ? null : readPage.apply(page.throughVersion()),
+        VersionPage::items);
+  }
+}

@@ -1,0 +1,262 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.lease.RefusalException;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * What one table handle has seen: its incarnation, highest version and newest definition. All of
+ * the handle's reads and entries pass through it. Thread-safe.
+ */
+final class TableSession {
+  /** As a staleness bound, accepts any version from the request's minimum on. */
+  private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
+
+  private record KnownDefinition(long version, TableDefinition definition) {}
+
+  private record Described(ReadResponse response, TableDefinition definition) {}
+
+  private final LeaseTarget target;
+  private final PartStore parts;
+  private final AtomicLong highestVersion;
+  private final AtomicReference<KnownDefinition> known;
+
+  TableSession(
+      LeaseTarget target,
+      PartStore parts,
+      long version,
+      long definitionVersion,
+      TableDefinition definition) {
+    this.target = target;
+    this.parts = parts;
+    this.highestVersion = new AtomicLong(version);
+    this.known = new AtomicReference<>(new KnownDefinition(definitionVersion, definition));
+  }
+
+  String getName() {
+    return target.table();
+  }
+
+  long getIncarnation() {
+    return target.incarnation();
+  }
+
+  Scheduler getScheduler() {
+    return target.scheduler();
+  }
+
+  TableService getService() {
+    return target.service();
+  }
+
+  LeaseTarget getLeaseTarget() {
+    return target;
+  }
+
+  PartStore getParts() {
+    return parts;
+  }
+
+  TableDefinition getDefinition() {
+    return getKnownDefinition().definition();
+  }
+
+  static ReadRequest.Builder selectHead(Duration maxStaleness) {
+    checkArgument(!maxStaleness.isNegative(), "maxStaleness=%s must not be negative", maxStaleness);
+    long maxStalenessMs =
+        Comparators.min(maxStaleness, Duration.ofMillis(UNBOUNDED_STALENESS_MS)).toMillis();
+    return maxStalenessMs == 0
+        ? ReadRequest.newBuilder()
+        : ReadRequest.newBuilder().setMaxStalenessMs(maxStalenessMs);
+  }
+
+  /** Selects {@code version} or any later one, which a responder can usually give from memory. */
+  static ReadRequest.Builder selectAtLeast(long version) {
+    return ReadRequest.newBuilder()
+        .setMaxStalenessMs(UNBOUNDED_STALENESS_MS)
+        .setMinimumVersion(version);
+  }
+
+  CompletableFuture<ReadResponse> read(ReadRequest.Builder request) {
+    return describe(request).thenApply(Described::response);
+  }
+
+  CompletableFuture<Snapshot> readSnapshot(ReadRequest.Builder request) {
+    return describe(request).thenApply(this::createSnapshot);
+  }
+
+  /** Binds to the known definition, and again if the version that is read has another. */
+  CompletableFuture<ScanPlan> planScan(ReadRequest.Builder request, Predicate predicate) {
+    BoundPredicate bound;
+    try {
+      bound = predicate.bind(getDefinition().getSchema());
+    } catch (IllegalArgumentException possiblyOutdated) {
+      return readSnapshot(request).thenCompose(snapshot -> planOn(snapshot, predicate));
+    }
+    return describe(request.setPredicate(bound.toProto()))
+        .thenCompose(
+            described -> {
+              Snapshot snapshot = createSnapshot(described);
+              return snapshot.bindPredicate(predicate).equals(bound)
+                  ? collectPages(described.response(), bound)
+                      .thenApply(files -> new ScanPlan(snapshot, files))
+                  : planOn(snapshot, predicate);
+            });
+  }
+
+  CompletableFuture<List<DataFile>> scanFiles(long version, BoundPredicate predicate) {
+    return readPage(version, predicate, ByteString.EMPTY)
+        .thenCompose(page -> collectPages(page, predicate));
+  }
+
+  CompletableFuture<ReadResponse> readPage(
+      long version, BoundPredicate predicate, ByteString resumeToken) {
+    return read(
+        ReadRequest.newBuilder()
+            .setVersion(version)
+            .setPredicate(predicate.toProto())
+            .setResumeToken(resumeToken));
+  }
+
+  /** Fills in the table and the identity of the entry in {@code request}. */
+  CommitRequest labelRequest(CommitRequest.Builder request, BatchId batch, String operation) {
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .setBatch(batch.toKey(getIncarnation()))
+        .setSourceId(batch.sourceId())
+        .setOperation(operation);
+    return request.setTable(getName()).build();
+  }
+
+  /** Fails with the public exceptions of a commit. */
+  CompletableFuture<Committed> commit(CommitRequest request) {
+    return Futures.call(() -> getService().commit(request))
+        .thenApply(RefusalException::requireAccepted)
+        .handle(
+            (accepted, failure) -> {
+              if (failure != null) {
+                throw Failures.translateCommitFailure(failure);
+              }
+              highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
+              return new Committed(accepted.getVersion(), accepted.getDuplicate());
+            });
+  }
+
+  void recordDefinition(long version, TableDefinition definition) {
+    known.updateAndGet(
+        current ->
+            current.version() < version ? new KnownDefinition(version, definition) : current);
+  }
+
+  private KnownDefinition getKnownDefinition() {
+    return requireNonNull(known.get());
+  }
+
+  private CompletableFuture<ScanPlan> planOn(Snapshot snapshot, Predicate predicate) {
+    return snapshot.scanFilesAsync(predicate).thenApply(files -> new ScanPlan(snapshot, files));
+  }
+
+  private CompletableFuture<Described> describe(ReadRequest.Builder builder) {
+    boolean selectsHead = !builder.hasVersion() && !builder.hasTimestampMs();
+    KnownDefinition sent = getKnownDefinition();
+    ReadRequest request =
+        builder
+            .setTable(getName())
+            .setKnownDefinitionVersion(sent.version())
+            .setMinimumVersion(Math.max(builder.getMinimumVersion(), highestVersion.get()))
+            .build();
+    return Failures.guard(() -> getService().read(request))
+        .thenCompose(
+            response -> {
+              long version = response.getVersion();
+              if (selectsHead) {
+                checkState(
+                    version >= request.getMinimumVersion(),
+                    "Table %s answered with version=%s, below minimumVersion=%s",
+                    getName(),
+                    version,
+                    request.getMinimumVersion());
+              }
+              if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
+                // A concurrent call delivered a newer version first. Any version from that one on
+                // is
+                // fresher than this response, so the head need not be confirmed again.
+                return describe(request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS));
+              }
+              checkIncarnation(response);
+              if (response.getDefinitionVersion() == sent.version()) {
+                return completedFuture(new Described(response, sent.definition()));
+              }
+              TableDefinition definition = TableDefinition.fromProto(response.getDefinition());
+              recordDefinition(response.getDefinitionVersion(), definition);
+              return completedFuture(new Described(response, definition));
+            });
+  }
+
+  private void checkIncarnation(ReadResponse response) {
+    if (response.getVersion() < getIncarnation()) {
+      throw new VersionUnavailableException(
+          "Table %s was created in version %d, after version %d"
+              .formatted(getName(), getIncarnation(), response.getVersion()));
+    }
+    if (!response.getExists() || response.getIncarnation() != getIncarnation()) {
+      throw new TableNotFoundException(
+          "Table %s was dropped after this handle was loaded".formatted(getName()));
+    }
+  }
+
+  private Snapshot createSnapshot(Described described) {
+    // A snapshot may be kept for long, so it does not retain the page.
+    return new Snapshot(
+        this,
+        described.response().toBuilder().clearFiles().build(),
+        described.definition(),
+        predicate -> {});
+  }
+
+  private CompletableFuture<List<DataFile>> collectPages(
+      ReadResponse first, BoundPredicate predicate) {
+    FileList firstFiles = FileList.fromBytes(first.getFiles());
+    if (first.getResumeToken().isEmpty()) {
+      return completedFuture(firstFiles);
+    }
+    List<DataFile> files = new ArrayList<>(firstFiles);
+    AtomicReference<ByteString> resumeToken = new AtomicReference<>(first.getResumeToken());
+    return Futures.loop(
+            () ->
+                readPage(first.getVersion(), predicate, requireNonNull(resumeToken.get()))
+                    .thenApply(
+                        page -> {
+                          files.addAll(FileList.fromBytes(page.getFiles()));
+                          resumeToken.set(page.getResumeToken());
+                          return !page.getResumeToken().isEmpty();
+                        }))
+        .thenApply(unused -> Collections.unmodifiableList(files));
+  }
+}

@@ -1,0 +1,54 @@
+package io.tablelog.client;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One commit in preparation. Its files stay invisible until it commits. Thread-safe. */
+public sealed interface TableWrite extends AutoCloseable permits Append, Transaction {
+  /** Returns the definition that new files must follow. */
+  TableDefinition getDefinition();
+
+  /** Returns the source of paths for new files. */
+  FileAllocator getFileAllocator();
+
+  /** Adds files that have been written completely, at paths from {@link #getFileAllocator}. */
+  void addFiles(Collection<DataFile> files);
+
+  /** Adds one file, as {@link #addFiles} does. */
+  default void addFile(DataFile file) {
+    addFiles(List.of(file));
+  }
+
+  /** Sets the label that the history shows. */
+  void setOperation(String operation);
+
+  /**
+   * Commits exactly once: if {@code batch} is committed already, nothing changes and the result has
+   * the original version. Retries until the catalog's request timeout.
+   *
+   * @throws CommitRefusedException if the commit did not happen
+   * @throws CommitOutcomeUnknownException if it may have happened. The write can no longer be
+   *     modified, and calling this method again sends the same request.
+   */
+  default Committed commit(BatchId batch) {
+    return Blocking.awaitCommit(commitAsync(batch));
+  }
+
+  /** Commits as {@link #commit} does, but a rerun of the job commits its rows a second time. */
+  default Committed commitWithoutBatchId() {
+    return Blocking.awaitCommit(commitWithoutBatchIdAsync());
+  }
+
+  /** The non-blocking form of {@link #commit}. Its callbacks must not block. */
+  CompletableFuture<Committed> commitAsync(BatchId batch);
+
+  /** The non-blocking form of {@link #commitWithoutBatchId}. Its callbacks must not block. */
+  CompletableFuture<Committed> commitWithoutBatchIdAsync();
+
+  /** Releases the lease. Uncommitted files are left to cleanup. */
+  @Override
+  void close();
+}

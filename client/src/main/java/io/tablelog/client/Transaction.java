@@ -1,0 +1,138 @@
+package io.tablelog.client;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A serializable transaction. It reads one version, which its lease protects from cleanup, and
+ * records every scan. The commit is refused if a later version changed a file that may match one of
+ * those scans, or removed a file that the transaction removes.
+ *
+ * <p>After a {@link CommitConflictException} the transaction is still open: {@link #advance} it,
+ * redo what changed, and commit again.
+ */
+public final class Transaction implements TableWrite {
+  private final AsyncTransaction transaction;
+
+  Transaction(AsyncTransaction transaction) {
+    this.transaction = transaction;
+  }
+
+  /** Returns the non-blocking view of this transaction. */
+  public AsyncTransaction getAsync() {
+    return transaction;
+  }
+
+  /** Returns the read version. Scans through it are recorded, and fail after {@link #advance}. */
+  public Snapshot getSnapshot() {
+    return transaction.getSnapshot();
+  }
+
+  /** Returns the files that may match {@code predicate}, and records the read. */
+  public List<DataFile> scanFiles(Predicate predicate) {
+    return getSnapshot().scanFiles(predicate);
+  }
+
+  /** Records a read of the read version that was planned outside this transaction. */
+  public void recordRead(Predicate predicate) {
+    transaction.recordRead(predicate);
+  }
+
+  /**
+   * Returns the files that may match, records no read, and makes this transaction a compaction: the
+   * added files must hold exactly the rows of the removed files. It cannot be mixed with recorded
+   * reads.
+   */
+  public List<DataFile> scanFilesForCompaction(Predicate predicate) {
+    return Blocking.await(transaction.scanFilesForCompaction(predicate));
+  }
+
+  /** Removes files that a scan returned. */
+  public void removeFiles(Collection<DataFile> files) {
+    transaction.removeFiles(files);
+  }
+
+  /** Undoes {@link #addFiles} for {@code files}, whose inputs have changed. */
+  public void cancelAdditions(Collection<DataFile> files) {
+    transaction.cancelAdditions(files);
+  }
+
+  /** Undoes {@link #removeFiles} for {@code files}. */
+  public void cancelRemovals(Collection<DataFile> files) {
+    transaction.cancelRemovals(files);
+  }
+
+  /** Announces the rows that this transaction will rewrite, so that compaction avoids them. */
+  public void declare(Predicate predicate) {
+    Blocking.await(transaction.declare(predicate));
+  }
+
+  /**
+   * Checks the reads and removals so far against the head. Writes nothing.
+   *
+   * @throws CommitConflictException if a commit would be refused
+   */
+  public void checkConflicts() {
+    Blocking.await(transaction.checkConflicts());
+  }
+
+  /**
+   * Moves the read version to the head. Recorded reads, additions and removals stay, so the caller
+   * must redo all work that the result affects.
+   *
+   * @return in version order: definition changes, and data changes (compactions included) reduced
+   *     to the files that may match a recorded read or that this transaction removes
+   */
+  public List<Change> advance() {
+    return Blocking.await(transaction.advance());
+  }
+
+  /**
+   * Delays other writers' commits that touch {@code predicate}, until this transaction ends or for
+   * {@code duration}, which the table bounds. Call {@link #advance} next. A reservation helps a
+   * commit to succeed; conflict checks are unchanged.
+   */
+  public void reserve(Predicate predicate, Duration duration) {
+    Blocking.await(transaction.reserve(predicate, duration));
+  }
+
+  @Override
+  public TableDefinition getDefinition() {
+    return getSnapshot().getDefinition();
+  }
+
+  @Override
+  public FileAllocator getFileAllocator() {
+    return transaction.getFileAllocator();
+  }
+
+  @Override
+  public void addFiles(Collection<DataFile> files) {
+    transaction.addFiles(files);
+  }
+
+  @Override
+  public void setOperation(String operation) {
+    transaction.setOperation(operation);
+  }
+
+  @Override
+  public CompletableFuture<Committed> commitAsync(BatchId batch) {
+    return transaction.commit(batch);
+  }
+
+  @Override
+  public CompletableFuture<Committed> commitWithoutBatchIdAsync() {
+    return transaction.commitWithoutBatchId();
+  }
+
+  @Override
+  public void close() {
+    Blocking.awaitRelease(transaction.close());
+  }
+}

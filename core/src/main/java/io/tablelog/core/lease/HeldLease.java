@@ -1,0 +1,207 @@
+package io.tablelog.core.lease;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.message.Accepted;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An open lease, renewed in the background while it has users. Thread-safe. Its clock only decides
+ * when to renew: the log alone decides whether the lease is open.
+ */
+public final class HeldLease {
+  /** What a lease is for, which decides how it ends. */
+  public enum Kind {
+    /** Shared by appends. It stays open between users, until it is retired or nearly expired. */
+    SHARED,
+    /** Pins the current version, and closes with its last user. */
+    TRANSACTION,
+    /** Outlives the process: ending it only stops the renewal. */
+    DURABLE
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(HeldLease.class);
+  private static final int CHECKS_PER_TIMEOUT = 16;
+
+  /** A cleaner marks a lease at half of its timeout, so renewal starts well before that. */
+  private static final double RENEWAL_FRACTION = 0.35;
+
+  /** Beyond this, a renewal could lose to expiry, so the lease takes no new user. */
+  private static final double USABLE_FRACTION = 0.75;
+
+  private final Scheduler scheduler;
+  private final LeaseTarget target;
+  private final Kind kind;
+  private final Duration timeout;
+  private final Accepted opening;
+  private final AtomicLong lastUploadNumber = new AtomicLong();
+  private final CompletableFuture<Void> endFuture = new CompletableFuture<>();
+  private Scheduler.@Nullable Cancellable nextCheck;
+  private long renewedNanos;
+  private int userCount = 1;
+  private boolean renewing;
+  private boolean retired;
+  private boolean ended;
+
+  HeldLease(LeaseTarget target, Kind kind, Duration timeout, Accepted opening) {
+    this.scheduler = target.scheduler();
+    this.target = target;
+    this.kind = kind;
+    this.timeout = timeout;
+    this.opening = opening;
+    this.renewedNanos = scheduler.getNanoTime();
+    this.retired = kind != Kind.SHARED;
+  }
+
+  public long getId() {
+    return opening.getLeaseId();
+  }
+
+  /** Returns a version that a transaction's lease protects, along with all later ones. */
+  public long getPinnedVersion() {
+    return opening.getVersion();
+  }
+
+  /** Returns an upload that has not been returned before. */
+  public Upload allocateUpload() {
+    return new Upload(getId(), lastUploadNumber.incrementAndGet());
+  }
+
+  /** Renews the lease now, with the declaration or reservation in {@code renewal}. */
+  public CompletableFuture<Void> renew(RenewLease.Builder renewal) {
+    long sentNanos = scheduler.getNanoTime();
+    return target
+        .renewLease(renewal.setLeaseId(getId()).build())
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure == null) {
+                recordRenewal(sentNanos);
+              } else if (Futures.unwrap(failure) instanceof RefusalException) {
+                recordClosure();
+              }
+            });
+  }
+
+  /** Records that a request which was sent at {@code sentNanos} renewed the lease. */
+  public synchronized void recordRenewal(long sentNanos) {
+    if (sentNanos - renewedNanos > 0) {
+      renewedNanos = sentNanos;
+    }
+  }
+
+  /** Records that the log has closed the lease. */
+  public void recordClosure() {
+    if (markEnded()) {
+      endFuture.complete(null);
+    }
+  }
+
+  /** Removes a user. The future completes when any resulting release is over, and never fails. */
+  public CompletableFuture<Void> removeUser() {
+    synchronized (this) {
+      if (--userCount > 0 || !retired) {
+        return completedFuture(null);
+      }
+    }
+    return end();
+  }
+
+  /** Ends the lease whatever its users. The future never fails. */
+  public CompletableFuture<Void> end() {
+    if (kind == Kind.DURABLE) {
+      recordClosure();
+    } else if (markEnded()) {
+      var unused =
+          target
+              .closeLease(getId())
+              .whenComplete(
+                  (closed, failure) -> {
+                    if (failure != null) {
+                      LOG.debug(
+                          "Lease {} of table {} is left to expire",
+                          getId(),
+                          target.table(),
+                          failure);
+                    }
+                    endFuture.complete(null);
+                  });
+    }
+    return endFuture;
+  }
+
+  /** Adds a user, unless the lease is retired or may be about to expire. */
+  synchronized boolean tryAddUser() {
+    if (ended || retired || isOlderThan(USABLE_FRACTION)) {
+      return false;
+    }
+    userCount++;
+    return true;
+  }
+
+  /** Takes no more users, and closes after the last. */
+  void retire() {
+    synchronized (this) {
+      retired = true;
+      userCount++;
+    }
+    var unused = removeUser();
+  }
+
+  CompletableFuture<Void> getEndFuture() {
+    return endFuture;
+  }
+
+  synchronized void scheduleCheck() {
+    if (!ended) {
+      nextCheck = scheduler.schedule(timeout.dividedBy(CHECKS_PER_TIMEOUT), this::checkAge);
+    }
+  }
+
+  private void checkAge() {
+    boolean startsRenewal;
+    boolean isIdle;
+    synchronized (this) {
+      startsRenewal = !ended && !renewing && userCount > 0 && isOlderThan(RENEWAL_FRACTION);
+      renewing |= startsRenewal;
+      isIdle = userCount == 0 && isOlderThan(USABLE_FRACTION);
+    }
+    if (isIdle) {
+      retire();
+    } else if (startsRenewal) {
+      var unused =
+          renew(RenewLease.newBuilder()).whenComplete((renewed, failure) -> finishRenewal(failure));
+    }
+    scheduleCheck();
+  }
+
+  private synchronized void finishRenewal(@Nullable Throwable failure) {
+    renewing = false;
+    if (failure != null) {
+      LOG.debug("Lease {} of table {} was not renewed", getId(), target.table(), failure);
+    }
+  }
+
+  private boolean isOlderThan(double timeoutFraction) {
+    return (scheduler.getNanoTime() - renewedNanos) / 1e6 >= timeout.toMillis() * timeoutFraction;
+  }
+
+  private synchronized boolean markEnded() {
+    if (ended) {
+      return false;
+    }
+    ended = true;
+    if (nextCheck != null) {
+      nextCheck.cancel();
+    }
+    return true;
+  }
+}

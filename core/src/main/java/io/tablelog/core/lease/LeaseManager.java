@@ -1,0 +1,76 @@
+package io.tablelog.core.lease;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens the leases of one client, and releases those that remain when it closes. Thread-safe. */
+public final class LeaseManager {
+  private final String owner;
+  private final Set<HeldLease> heldLeases = new LinkedHashSet<>();
+  private boolean closed;
+
+  /** {@code owner} labels the leases for operators. */
+  public LeaseManager(String owner) {
+    this.owner = owner;
+  }
+
+  /**
+   * Opens a lease that has one user. Fails with {@link RefusalException} if the incarnation has
+   * been dropped.
+   */
+  public CompletableFuture<HeldLease> openLease(
+      LeaseTarget target, HeldLease.Kind kind, Duration timeout) {
+    checkArgument(timeout.toMillis() > 0, "The lease timeout %s must be at least 1 ms", timeout);
+    synchronized (this) {
+      checkState(!closed, "The client is closed");
+    }
+    OpenLease open =
+        OpenLease.newBuilder()
+            .setOwner(owner)
+            .setTimeoutMs(timeout.toMillis())
+            .setPinsVersion(kind == HeldLease.Kind.TRANSACTION)
+            .setIncarnation(target.incarnation())
+            .build();
+    return target
+        .commitRecord(LogRecord.newBuilder().setOpenLease(open))
+        .thenApply(accepted -> registerLease(new HeldLease(target, kind, timeout, accepted)));
+  }
+
+  /** Releases all leases except durable ones, whose renewal stops. The future never fails. */
+  public CompletableFuture<Void> close() {
+    List<HeldLease> remaining;
+    synchronized (this) {
+      closed = true;
+      remaining = List.copyOf(heldLeases);
+    }
+    return Futures.collect(remaining.stream().map(HeldLease::end).toList())
+        .thenAccept(unused -> {});
+  }
+
+  private HeldLease registerLease(HeldLease lease) {
+    boolean wasClosed;
+    synchronized (this) {
+      wasClosed = closed;
+      heldLeases.add(lease);
+    }
+    var unused = lease.getEndFuture().thenRun(() -> unregisterLease(lease));
+    if (wasClosed) {
+      var unusedEnd = lease.end();
+    }
+    lease.scheduleCheck();
+    return lease;
+  }
+
+  private synchronized void unregisterLease(HeldLease lease) {
+    heldLeases.remove(lease);
+  }
+}

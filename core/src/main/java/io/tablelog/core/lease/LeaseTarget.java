@@ -1,0 +1,44 @@
+package io.tablelog.core.lease;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.message.Accepted;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableService;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The table that leases belong to. Futures fail with {@link RefusalException} or with the service's
+ * failure.
+ *
+ * @param scheduler times the renewals
+ * @param service handles retries, redirects and retry-after itself
+ */
+public record LeaseTarget(
+    Scheduler scheduler, TableService service, String table, long incarnation) {
+  /** Renews a lease. */
+  public CompletableFuture<Void> renewLease(RenewLease renewal) {
+    return commitRecord(LogRecord.newBuilder().setRenewLease(renewal)).thenAccept(unused -> {});
+  }
+
+  /** Closes a lease, unless it is closed. */
+  public CompletableFuture<Void> closeLease(long leaseId) {
+    LogRecord.Builder record =
+        LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(leaseId));
+    return Futures.recover(
+        commitRecord(record).thenAccept(unused -> {}),
+        RefusalException.class,
+        alreadyClosed -> completedFuture(null));
+  }
+
+  CompletableFuture<Accepted> commitRecord(LogRecord.Builder record) {
+    return service
+        .commit(CommitRequest.newBuilder().setTable(table).setRecord(record).build())
+        .thenApply(RefusalException::requireAccepted);
+  }
+}

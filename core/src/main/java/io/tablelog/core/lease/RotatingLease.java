@@ -1,0 +1,90 @@
+package io.tablelog.core.lease;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lease that a table handle's appends share. Cleanup deletes files only under closed leases, so
+ * it is replaced about once per timeout. The successor opens in the background, and the predecessor
+ * stays open until its last user is done. Thread-safe.
+ */
+public final class RotatingLease {
+  private final Scheduler scheduler;
+  private final LeaseManager manager;
+  private final LeaseTarget target;
+  private final Duration timeout;
+  private @Nullable HeldLease current;
+  private @Nullable CompletableFuture<HeldLease> opening;
+  private long openedNanos;
+  private Duration rotationAge = Duration.ZERO;
+
+  public RotatingLease(LeaseManager manager, LeaseTarget target, Duration timeout) {
+    this.scheduler = target.scheduler();
+    this.manager = manager;
+    this.target = target;
+    this.timeout = timeout;
+  }
+
+  /** Returns an open lease, on which the caller must call {@link HeldLease#removeUser}. */
+  public CompletableFuture<HeldLease> acquireLease() {
+    HeldLease acquired;
+    CompletableFuture<HeldLease> successor;
+    boolean startsOpening;
+    synchronized (this) {
+      acquired = current != null && current.tryAddUser() ? current : null;
+      if (acquired != null && !isRotationDue()) {
+        return completedFuture(acquired);
+      }
+      startsOpening = opening == null;
+      if (opening == null) {
+        opening = new CompletableFuture<>();
+      }
+      successor = opening;
+    }
+    CompletableFuture<HeldLease> result =
+        acquired != null
+            ? completedFuture(acquired)
+            : successor.thenCompose(
+                lease -> lease.tryAddUser() ? completedFuture(lease) : acquireLease());
+    if (startsOpening) {
+      var unused =
+          Futures.call(() -> manager.openLease(target, HeldLease.Kind.SHARED, timeout))
+              .whenComplete((lease, failure) -> finishOpening(successor, lease, failure));
+    }
+    return result;
+  }
+
+  private boolean isRotationDue() {
+    Duration age = Duration.ofNanos(scheduler.getNanoTime() - openedNanos);
+    return age.compareTo(rotationAge) >= 0;
+  }
+
+  private void finishOpening(
+      CompletableFuture<HeldLease> successor, @Nullable HeldLease lease, Throwable failure) {
+    HeldLease predecessor;
+    synchronized (this) {
+      opening = null;
+      predecessor = current;
+      if (lease != null) {
+        current = lease;
+        openedNanos = scheduler.getNanoTime();
+        // Jitter keeps writers that started together from rotating together.
+        rotationAge = timeout.plus(scheduler.drawJitter(timeout.dividedBy(2)));
+      }
+    }
+    if (lease == null) {
+      successor.completeExceptionally(failure);
+      return;
+    }
+    successor.complete(lease);
+    var unused = lease.removeUser();
+    if (predecessor != null) {
+      predecessor.retire();
+    }
+  }
+}

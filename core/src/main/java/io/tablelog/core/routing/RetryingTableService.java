@@ -1,0 +1,140 @@
+package io.tablelog.core.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ConflictResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats a request after transient failures, with exponential backoff and jitter, until a
+ * deadline. A commit that is told to wait for a reservation is repeated too, and its deadline
+ * restarts, so callers see only acceptances and refusals.
+ */
+public final class RetryingTableService implements TableService {
+  private static final Duration INITIAL_BACKOFF = Duration.ofMillis(50);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
+
+  /** A reservation usually ends with its holder's commit, long before its announced end. */
+  private static final Duration MAX_RESERVATION_POLL = Duration.ofMillis(250);
+
+  private final TableService delegate;
+  private final Scheduler scheduler;
+  private final Duration timeout;
+
+  public RetryingTableService(TableService delegate, Scheduler scheduler, Duration timeout) {
+    this.delegate = delegate;
+    this.scheduler = scheduler;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    AtomicReference<CommitResponse> last =
+        new AtomicReference<>(CommitResponse.getDefaultInstance());
+    return Futures.loop(
+            () ->
+                retry(() -> delegate.commit(request))
+                    .thenCompose(
+                        response -> {
+                          last.set(response);
+                          if (!response.hasRetryAfterMs()) {
+                            return completedFuture(false);
+                          }
+                          Duration delay =
+                              Comparators.min(
+                                  Duration.ofMillis(response.getRetryAfterMs()),
+                                  MAX_RESERVATION_POLL);
+                          return scheduler
+                              .delay(delay.plus(scheduler.drawJitter(INITIAL_BACKOFF)))
+                              .thenApply(unused -> true);
+                        }))
+        .thenApply(unused -> last.get());
+  }
+
+  @Override
+  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+    return retry(() -> delegate.checkConflicts(request));
+  }
+
+  @Override
+  public CompletableFuture<ReadResponse> read(ReadRequest request) {
+    return retry(() -> delegate.read(request));
+  }
+
+  @Override
+  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+    return retry(() -> delegate.readChanges(request));
+  }
+
+  private <R> CompletableFuture<R> retry(Supplier<CompletableFuture<R>> attempt) {
+    RetriedCall<R> call = new RetriedCall<>(attempt);
+    Scheduler.Cancellable deadline = scheduler.schedule(timeout, call::expire);
+    call.send(INITIAL_BACKOFF);
+    return call.result.whenComplete((response, failure) -> deadline.cancel());
+  }
+
+  private final class RetriedCall<R> {
+    private final Supplier<CompletableFuture<R>> attempt;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private volatile @Nullable ServiceException lastFailure;
+
+    RetriedCall(Supplier<CompletableFuture<R>> attempt) {
+      this.attempt = attempt;
+    }
+
+    void send(Duration backoff) {
+      if (result.isDone()) {
+        return;
+      }
+      var unused =
+          Futures.call(attempt)
+              .whenComplete(
+                  (response, failure) -> {
+                    if (failure == null) {
+                      result.complete(response);
+                    } else if (Futures.unwrap(failure) instanceof ServiceException exception
+                        && isTransient(exception.getCode())) {
+                      lastFailure = exception;
+                      Duration halfBackoff = backoff.dividedBy(2);
+                      scheduler.schedule(
+                          halfBackoff.plus(scheduler.drawJitter(halfBackoff)),
+                          () -> send(Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF)));
+                    } else {
+                      result.completeExceptionally(failure);
+                    }
+                  });
+    }
+
+    void expire() {
+      ServiceException cause = lastFailure;
+      String message =
+          "No answer within the request timeout of %d ms".formatted(timeout.toMillis());
+      result.completeExceptionally(
+          cause == null
+              ? new ServiceException(Code.STORAGE_UNAVAILABLE, message)
+              : new ServiceException(cause.getCode(), message + ": " + cause.getMessage(), cause));
+    }
+  }
+
+  private static boolean isTransient(Code code) {
+    return code == Code.OVERLOADED
+        || code == Code.STORAGE_UNAVAILABLE
+        || code == Code.SERVER_UNAVAILABLE;
+  }
+}

@@ -1,0 +1,282 @@
+package io.tablelog.core.routing;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request on its way through a table's servers. Earlier attempts stay pending when another
+ * starts, and the first final answer wins. State changes under the lock; sends happen outside it.
+ */
+final class RoutedCall<R> {
+  /** The parts of routing that differ between commits and reads. */
+  interface Operation<R> {
+    /** Sends the request to a server. */
+    CompletableFuture<R> sendToServer(
+        TableService server, List<String> unreachableServers, boolean acceptsRedirect);
+
+    /** Runs the request in this process. */
+    CompletableFuture<R> sendDirectly(TableService engines);
+
+    /** Returns the address that {@code response} redirects to, or the empty string. */
+    String getRedirectAddress(R response);
+
+    /** Returns whether another server may take the request when one is overloaded. */
+    boolean spillsOnOverload();
+
+    /** Reports the server whose response won. */
+    void recordResponder(ServerMonitor server);
+  }
+
+  private static final int MAX_REDIRECT_COUNT = 2;
+  private static final Duration DIRECT_JITTER = Duration.ofMillis(100);
+  private static final Duration SERVER_RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final List<ServerMonitor> order;
+  private final @Nullable Supplier<TableService> directService;
+  private final Operation<R> operation;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final List<ServerMonitor> pendingServers = new ArrayList<>(2);
+  private final List<ServerMonitor> failedServers = new ArrayList<>(0);
+  private int redirectCount;
+  private boolean triedSecondLiveServer;
+  private boolean sentDirectly;
+
+  /** The last error that a live server returned. It rules out direct mode, which would fail too. */
+  private @Nullable Throwable serverFailure;
+
+  RoutedCall(
+      Scheduler scheduler,
+      List<ServerMonitor> order,
+      @Nullable Supplier<TableService> directService,
+      Operation<R> operation) {
+    this.scheduler = scheduler;
+    this.order = order;
+    this.directService = directService;
+    this.operation = operation;
+  }
+
+  static boolean hasCode(Throwable failure, Code code) {
+    return Futures.unwrap(failure) instanceof ServiceException exception
+        && exception.getCode() == code;
+  }
+
+  CompletableFuture<R> start(Duration stallTimeout) {
+    order.forEach(ServerMonitor::probeIfSuspected);
+    Scheduler.Cancellable stallTimer = scheduler.schedule(stallTimeout, this::trySecondLiveServer);
+    failOver();
+    return result.whenComplete((response, failure) -> stallTimer.cancel());
+  }
+
+  private void failOver() {
+    if (result.isDone() || tryNextServer()) {
+      return;
+    }
+    Supplier<TableService> direct;
+    synchronized (this) {
+      if (sentDirectly || pendingServers.stream().anyMatch(server -> !server.isSuspected())) {
+        return;
+      }
+      direct = serverFailure == null ? directService : null;
+      sentDirectly = direct != null;
+    }
+    if (direct == null) {
+      failWithLastError();
+    } else {
+      scheduler.schedule(scheduler.drawJitter(DIRECT_JITTER), () -> sendDirectly(direct));
+    }
+  }
+
+  /**
+   * Covers a server that is cut off from storage. It happens once, because in an outage of storage
+   * every server would fail alike.
+   */
+  @CanIgnoreReturnValue
+  private boolean trySecondLiveServer() {
+    synchronized (this) {
+      if (triedSecondLiveServer || result.isDone()) {
+        return false;
+      }
+      triedSecondLiveServer = true;
+    }
+    return tryNextServer();
+  }
+
+  @CanIgnoreReturnValue
+  private boolean tryNextServer() {
+    ServerMonitor next = null;
+    synchronized (this) {
+      for (ServerMonitor server : order) {
+        if (isEligible(server) && (next == null || (next.isDemoted() && !server.isDemoted()))) {
+          next = server;
+        }
+      }
+      if (next == null) {
+        return false;
+      }
+      pendingServers.add(next);
+    }
+    send(next);
+    return true;
+  }
+
+  private boolean isEligible(ServerMonitor server) {
+    return !server.isSuspected()
+        && !pendingServers.contains(server)
+        && !failedServers.contains(server);
+  }
+
+  private void send(ServerMonitor server) {
+    List<String> unreachable = new ArrayList<>(0);
+    boolean acceptsRedirect;
+    synchronized (this) {
+      for (ServerMonitor other : order) {
+        if (!other.equals(server) && (!isEligible(other) || other.isDemoted())) {
+          unreachable.add(other.getAddress());
+        }
+      }
+      acceptsRedirect = redirectCount < MAX_REDIRECT_COUNT;
+    }
+    Runnable watcher = this::failOver;
+    server.addWatcher(watcher);
+    var unused =
+        Futures.call(
+                () -> operation.sendToServer(server.getConnection(), unreachable, acceptsRedirect))
+            .whenComplete(
+                (response, failure) -> {
+                  server.removeWatcher(watcher);
+                  if (failure == null) {
+                    handleResponse(server, response, acceptsRedirect);
+                  } else {
+                    handleFailure(server, failure);
+                  }
+                });
+  }
+
+  private void handleResponse(ServerMonitor server, R response, boolean acceptsRedirect) {
+    server.recordAnswer();
+    if (result.isDone()) {
+      return;
+    }
+    String redirectAddress = operation.getRedirectAddress(response);
+    if (redirectAddress.isEmpty() || !acceptsRedirect) {
+      synchronized (this) {
+        pendingServers.remove(server);
+        if (triedSecondLiveServer) {
+          failedServers.forEach(ServerMonitor::demote);
+          pendingServers.stream()
+              .filter(other -> order.indexOf(other) < order.indexOf(server))
+              .forEach(ServerMonitor::demote);
+        }
+      }
+      operation.recordResponder(server);
+      result.complete(response);
+    } else {
+      send(chooseRedirectTarget(server, redirectAddress));
+    }
+  }
+
+  /** Returns the member at {@code address}, or else {@code source}, which must then commit. */
+  private synchronized ServerMonitor chooseRedirectTarget(ServerMonitor source, String address) {
+    for (ServerMonitor member : order) {
+      if (member.getAddress().equals(address) && isEligible(member)) {
+        redirectCount++;
+        pendingServers.set(pendingServers.indexOf(source), member);
+        return member;
+      }
+    }
+    redirectCount = MAX_REDIRECT_COUNT;
+    return source;
+  }
+
+  private void handleFailure(ServerMonitor server, Throwable failure) {
+    boolean unreachable = hasCode(failure, Code.SERVER_UNAVAILABLE);
+    synchronized (this) {
+      pendingServers.remove(server);
+      failedServers.add(server);
+      if (!unreachable) {
+        serverFailure = failure;
+      }
+    }
+    if (unreachable) {
+      server.suspect(String.valueOf(Futures.unwrap(failure).getMessage()));
+      failOverUnlessPending();
+      return;
+    }
+    server.recordAnswer();
+    boolean overloaded = hasCode(failure, Code.OVERLOADED);
+    if (overloaded && operation.spillsOnOverload()) {
+      failOverUnlessPending();
+    } else if (!overloaded && !hasCode(failure, Code.STORAGE_UNAVAILABLE)) {
+      result.completeExceptionally(failure);
+    } else if ((overloaded || !trySecondLiveServer()) && !hasLiveAttempt()) {
+      failWithLastError();
+    }
+  }
+
+  private void failOverUnlessPending() {
+    if (!hasLiveAttempt()) {
+      failOver();
+    }
+  }
+
+  private synchronized boolean hasLiveAttempt() {
+    return pendingServers.stream().anyMatch(server -> !server.isSuspected());
+  }
+
+  private void failWithLastError() {
+    Throwable failure;
+    synchronized (this) {
+      failure = serverFailure;
+    }
+    result.completeExceptionally(
+        failure != null
+            ? failure
+            : new ServiceException(
+                Code.SERVER_UNAVAILABLE,
+                "No server is reachable: "
+                    + order.stream().map(ServerMonitor::getAddress).toList()));
+  }
+
+  private void sendDirectly(Supplier<TableService> direct) {
+    if (result.isDone()) {
+      return;
+    }
+    scheduler.schedule(SERVER_RETRY_INTERVAL, this::retryServers);
+    var unused =
+        Futures.call(() -> operation.sendDirectly(direct.get()))
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure == null) {
+                    result.complete(response);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
+  }
+
+  /** A direct writer loses most races against a busy server, so it returns to one that recovers. */
+  private void retryServers() {
+    if (result.isDone()) {
+      return;
+    }
+    order.forEach(ServerMonitor::probeIfSuspected);
+    synchronized (this) {
+      failedServers.clear();
+    }
+    if (!hasLiveAttempt()) {
+      tryNextServer();
+    }
+    scheduler.schedule(SERVER_RETRY_INTERVAL, this::retryServers);
+  }
+}

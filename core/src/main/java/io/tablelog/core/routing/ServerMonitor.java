@@ -1,0 +1,194 @@
+package io.tablelog.core.routing;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The failure detector for one server. A slow request is no evidence against a server, since
+ * storage may be slow for all of them. A server is suspected only after a transport error, or when
+ * it has answered nothing, including a ping, for the silence timeout. Thread-safe.
+ */
+final class ServerMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerMonitor.class);
+
+  /** The first answer waits for class loading and the TLS handshake. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(5);
+  private static final int CHECKS_PER_TIMEOUT = 6;
+  private static final int SILENT_CHECKS_BEFORE_PING = 2;
+
+  private final String address;
+  private final ServerConnection connection;
+  private final Scheduler scheduler;
+  private final long checkIntervalNanos;
+  private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private boolean hasAnswered;
+  private boolean checking;
+  private boolean pinging;
+  private int silentCheckCount;
+  private long pingNanos;
+  private long lastProbeNanos;
+  private volatile long demotedUntilNanos;
+  private volatile boolean suspected;
+
+  ServerMonitor(
+      String address, ServerConnection connection, Scheduler scheduler, Duration silenceTimeout) {
+    this.address = address;
+    this.connection = connection;
+    this.scheduler = scheduler;
+    this.checkIntervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
+    this.demotedUntilNanos = scheduler.getNanoTime();
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  ServerConnection getConnection() {
+    return connection;
+  }
+
+  boolean isSuspected() {
+    return suspected;
+  }
+
+  /** Returns whether another server recently answered a request that this one did not. */
+  boolean isDemoted() {
+    return scheduler.getNanoTime() - demotedUntilNanos < 0;
+  }
+
+  void demote() {
+    demotedUntilNanos = scheduler.getNanoTime() + DEMOTION_PERIOD.toNanos();
+  }
+
+  /** Runs {@code watcher} once if the server becomes suspected before {@link #removeWatcher}. */
+  synchronized void addWatcher(Runnable watcher) {
+    watchers.add(watcher);
+    if (!checking) {
+      checking = true;
+      silentCheckCount = 0;
+      scheduleCheck();
+    }
+  }
+
+  synchronized void removeWatcher(Runnable watcher) {
+    watchers.remove(watcher);
+  }
+
+  synchronized void recordAnswer() {
+    hasAnswered = true;
+    silentCheckCount = 0;
+  }
+
+  /** Sends the pending requests elsewhere, and all new ones until a ping succeeds. */
+  void suspect(String reason) {
+    List<Runnable> notified;
+    synchronized (this) {
+      if (!suspected) {
+        LOG.warn("Server {} is unreachable: {}", address, reason);
+        lastProbeNanos = scheduler.getNanoTime();
+      }
+      suspected = true;
+      notified = List.copyOf(watchers);
+      watchers.clear();
+    }
+    notified.forEach(Runnable::run);
+  }
+
+  /**
+   * Pings a suspected server if a probe is due. Requests trigger it, so an idle client is silent.
+   */
+  void probeIfSuspected() {
+    if (!suspected) {
+      return;
+    }
+    synchronized (this) {
+      if (scheduler.getNanoTime() - lastProbeNanos < PROBE_INTERVAL.toNanos()) {
+        return;
+      }
+      lastProbeNanos = scheduler.getNanoTime();
+    }
+    sendPing();
+  }
+
+  /** Opens the connection ahead of a failover. */
+  void connect() {
+    synchronized (this) {
+      if (hasAnswered) {
+        return;
+      }
+    }
+    sendPing();
+  }
+
+  private void sendPing() {
+    synchronized (this) {
+      if (pinging) {
+        return;
+      }
+      pinging = true;
+    }
+    long sentNanos = scheduler.getNanoTime();
+    var unused =
+        Futures.call(connection::ping)
+            .whenComplete((answer, failure) -> finishPing(sentNanos, failure));
+  }
+
+  private void finishPing(long sentNanos, @Nullable Throwable failure) {
+    boolean answered =
+        failure == null || !RoutedCall.hasCode(failure, ServiceException.Code.SERVER_UNAVAILABLE);
+    synchronized (this) {
+      pinging = false;
+      if (answered) {
+        if (hasAnswered) {
+          // The cap keeps one long pause of the server from slowing the next detection.
+          long sample =
+              Math.min(
+                  scheduler.getNanoTime() - sentNanos, checkIntervalNanos * CHECKS_PER_TIMEOUT);
+          pingNanos += (sample - pingNanos) / 4;
+        }
+        suspected = false;
+        recordAnswer();
+      }
+    }
+    if (failure != null && !answered) {
+      suspect(String.valueOf(Futures.unwrap(failure).getMessage()));
+    }
+  }
+
+  private void scheduleCheck() {
+    scheduler.schedule(Duration.ofNanos(checkIntervalNanos), this::checkSilence);
+  }
+
+  /** Counts checks instead of elapsed time, so that a pause of this process suspects no server. */
+  private void checkSilence() {
+    int checkCount;
+    long checkLimit;
+    synchronized (this) {
+      if (watchers.isEmpty()) {
+        checking = false;
+        return;
+      }
+      checkCount = ++silentCheckCount;
+      checkLimit =
+          CHECKS_PER_TIMEOUT
+              + (hasAnswered ? 2 * pingNanos : CONNECT_TIMEOUT.toNanos()) / checkIntervalNanos;
+      scheduleCheck();
+    }
+    if (checkCount > checkLimit) {
+      suspect("no answer for %d ms".formatted(checkLimit * checkIntervalNanos / 1_000_000));
+    } else if (checkCount >= SILENT_CHECKS_BEFORE_PING) {
+      sendPing();
+    }
+  }
+}

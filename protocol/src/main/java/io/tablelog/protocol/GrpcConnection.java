@@ -1,0 +1,215 @@
+package io.tablelog.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Suppliers;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ConflictResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.routing.ServerConnection;
+import io.tablelog.core.service.ServiceException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A client of one server. It connects on first use, and makes one attempt per call. */
+public final class GrpcConnection implements ServerConnection, AutoCloseable {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
+  private static final int READ_CHANNEL_COUNT = 2;
+
+  private final ConnectionSecurity security;
+
+  /** Separate from the read channels, so that no commit or ping queues behind a large plan. */
+  private final Supplier<ManagedChannel> commitChannel;
+
+  private final List<Supplier<ManagedChannel>> readChannels;
+  private final List<ManagedChannel> openChannels = new ArrayList<>();
+  private final AtomicInteger readCount = new AtomicInteger();
+  private volatile boolean closed;
+
+  /**
+   * Creates a client of {@code address}, which is {@code HOST:PORT}. Futures complete on {@code
+   * executor}.
+   */
+  public GrpcConnection(String address, ConnectionSecurity security, Executor executor) {
+    HostAndPort endpoint = HostAndPort.fromString(address);
+    checkArgument(
+        endpoint.hasPort() && !endpoint.getHost().isEmpty(),
+        "The server address \"%s\" is not HOST:PORT",
+        address);
+    this.security = security;
+    ChannelCredentials credentials = createCredentials(endpoint.getHost(), security);
+    Supplier<Supplier<ManagedChannel>> lazyChannels =
+        () -> Suppliers.memoize(() -> openChannel(endpoint, credentials, executor));
+    this.commitChannel = lazyChannels.get();
+    this.readChannels = Stream.generate(lazyChannels).limit(READ_CHANNEL_COUNT).toList();
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    return call(commitChannel, TablesGrpc.getCommitMethod(), request, CALL_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+    return call(chooseReadChannel(), TablesGrpc.getCheckConflictsMethod(), request, CALL_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<ReadResponse> read(ReadRequest request) {
+    return call(chooseReadChannel(), TablesGrpc.getReadMethod(), request, CALL_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+    return call(chooseReadChannel(), TablesGrpc.getReadChangesMethod(), request, CALL_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<Void> ping() {
+    // The caller paces its probes; gRPC's own backoff would hide a restart for up to two minutes.
+    listChannels().forEach(ManagedChannel::resetConnectBackoff);
+    return call(
+            commitChannel,
+            TablesGrpc.getPingMethod(),
+            PingRequest.getDefaultInstance(),
+            PING_TIMEOUT)
+        .thenAccept(unused -> {});
+  }
+
+  /** Asks the server to stand by for {@code table}. */
+  public CompletableFuture<Void> follow(String table) {
+    return call(
+            commitChannel,
+            TablesGrpc.getFollowMethod(),
+            FollowRequest.newBuilder().setTable(table).build(),
+            PING_TIMEOUT)
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    listChannels().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private synchronized List<ManagedChannel> listChannels() {
+    return List.copyOf(openChannels);
+  }
+
+  private synchronized ManagedChannel openChannel(
+      HostAndPort endpoint, ChannelCredentials credentials, Executor executor) {
+    checkState(!closed, "The client is closed");
+    ManagedChannel channel =
+        Grpc.newChannelBuilderForAddress(endpoint.getHost(), endpoint.getPort(), credentials)
+            .executor(executor)
+            .disableRetry()
+            .disableServiceConfigLookUp()
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .keepAliveTime(KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
+            .build();
+    openChannels.add(channel);
+    return channel;
+  }
+
+  private Supplier<ManagedChannel> chooseReadChannel() {
+    return readChannels.get(Math.floorMod(readCount.getAndIncrement(), READ_CHANNEL_COUNT));
+  }
+
+  private static ChannelCredentials createCredentials(String host, ConnectionSecurity security) {
+    if (!security.requiresTls(host)) {
+      return InsecureChannelCredentials.create();
+    }
+    TlsChannelCredentials.Builder tls = TlsChannelCredentials.newBuilder();
+    if (security.trustedCertificates().isPresent()) {
+      Path file = security.trustedCertificates().get();
+      try {
+        tls.trustManager(file.toFile());
+      } catch (IOException failure) {
+        throw new IllegalArgumentException(
+            "Cannot read the trusted certificates in " + file, failure);
+      }
+    }
+    return tls.build();
+  }
+
+  private <Q extends Message, R> CompletableFuture<R> call(
+      Supplier<ManagedChannel> channel,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout) {
+    if (request.getSerializedSize() > Wire.MAX_REQUEST_BYTE_COUNT) {
+      return failedFuture(
+          new ServiceException(
+              ServiceException.Code.INVALID_REQUEST,
+              "The request has %d bytes; the limit is %d"
+                  .formatted(request.getSerializedSize(), Wire.MAX_REQUEST_BYTE_COUNT)));
+    }
+    if (closed) {
+      return failedFuture(new IllegalStateException("The client is closed"));
+    }
+    Metadata headers = new Metadata();
+    security
+        .token()
+        .ifPresent(token -> headers.put(Wire.AUTHORIZATION, Wire.BEARER_PREFIX + token));
+    ResponseListener<R> listener = new ResponseListener<>();
+    ClientCall<Q, R> call =
+        channel
+            .get()
+            .newCall(
+                method,
+                CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS));
+    call.start(listener, headers);
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+    return listener.result;
+  }
+
+  private final class ResponseListener<R> extends ClientCall.Listener<R> {
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+
+    @Override
+    public void onMessage(R response) {
+      result.complete(response);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (!result.isDone()) {
+        result.completeExceptionally(
+            closed
+                ? new IllegalStateException("The client is closed")
+                : Wire.decodeFailure(status.asRuntimeException(trailers)));
+      }
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tablelog.protocol;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
+import java.util.Objects;
+
+/** The headers, limits and error encoding that clients and servers share. */
+public final class Wire {
+  /** The largest request. Long file lists are staged in storage, and do not count. */
+  public static final int MAX_REQUEST_BYTE_COUNT = 16 << 20;
+
+  /** The header that carries {@link #BEARER_PREFIX} and the token. */
+  public static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  public static final String BEARER_PREFIX = "Bearer ";
+
+  private static final Metadata.Key<String> CODE =
+      Metadata.Key.of("tablelog-code", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The description travels in a trailer, percent-encoded, and trailers are limited to 8 KiB. */
+  private static final int MAX_DESCRIPTION_LENGTH = 700;
+
+  private Wire() {}
+
+  /** Returns the status with which a server reports {@code failure}. */
+  public static StatusRuntimeException encodeFailure(ServiceException failure) {
+    Status status =
+        switch (failure.getCode()) {
+          case INVALID_REQUEST -> Status.INVALID_ARGUMENT;
+          case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
+          case VERSION_UNAVAILABLE -> Status.OUT_OF_RANGE;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE -> Status.UNAVAILABLE;
+          case INTERNAL -> Status.INTERNAL;
+        };
+    Metadata trailers = new Metadata();
+    trailers.put(CODE, failure.getCode().name());
+    return status
+        .withDescription(
+            Ascii.truncate(String.valueOf(failure.getMessage()), MAX_DESCRIPTION_LENGTH, "..."))
+        .asRuntimeException(trailers);
+  }
+
+  /** Decodes a failed call. One that the server did not report itself is a transport error. */
+  public static ServiceException decodeFailure(Throwable failure) {
+    Metadata trailers = Status.trailersFromThrowable(failure);
+    String codeName = trailers == null ? null : trailers.get(CODE);
+    if (codeName == null) {
+      Throwable rootCause = Throwables.getRootCause(failure);
+      return new ServiceException(
+          Code.SERVER_UNAVAILABLE,
+          Objects.requireNonNullElse(rootCause.getMessage(), rootCause.toString()),
+          failure);
+    }
+    return new ServiceException(
+        Enums.getIfPresent(Code.class, codeName).or(Code.INTERNAL),
+        String.valueOf(Status.fromThrowable(failure).getDescription()));
+  }
+}
