@@ -1,0 +1,165 @@
+package io.tablelog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tablelog.cli.framework.CommandPlugin;
+import io.tablelog.cli.framework.Console;
+import io.tablelog.cli.framework.ErrorReporter;
+import io.tablelog.cli.framework.GlobalOptions;
+import io.tablelog.cli.framework.Invocation;
+import io.tablelog.cli.framework.Quantities;
+import io.tablelog.cli.table.AlterCommand;
+import io.tablelog.cli.table.CreateCommand;
+import io.tablelog.cli.table.DescribeCommand;
+import io.tablelog.cli.table.DropCommand;
+import io.tablelog.cli.table.HistoryCommand;
+import io.tablelog.cli.table.LeasesCommand;
+import io.tablelog.cli.table.LogCommand;
+import io.tablelog.cli.table.RestoreCommand;
+import io.tablelog.cli.table.TablesCommand;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.OutputStreamWriter;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The {@code tablelog} command. */
+@Command(
+    name = "tablelog",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    synopsisSubcommandLabel = "COMMAND",
+    description = "%nTransactional tables over Parquet files on object storage.%n",
+    commandListHeading = "%nCommands:%n",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:success, including a duplicate batch",
+      "1:other error",
+      "2:bad usage or input",
+      "3:commit refused",
+      "4:outcome unknown or storage unreachable; repeat the same command"
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  export TABLELOG_WAREHOUSE=/tmp/warehouse",
+      "  tablelog create tags --schema \"id bigint, tag string\" --partition-by tag",
+      "  tablelog append tags rows.csv --writer-id loader --batch 1",
+      "  tablelog query \"SELECT tag, count(*) FROM tags GROUP BY tag\""
+    })
+public final class Main implements Invocation {
+  private static final List<Class<?>> BUILT_IN_COMMANDS =
+      List.of(
+          CreateCommand.class,
+          TablesCommand.class,
+          DescribeCommand.class,
+          AlterCommand.class,
+          DropCommand.class,
+          HistoryCommand.class,
+          LogCommand.class,
+          RestoreCommand.class,
+          LeasesCommand.class,
+          CommandLine.HelpCommand.class);
+
+  @Mixin private final GlobalOptions options;
+  private final Console console;
+
+  @Option(
+      names = {"-V", "--version"},
+      order = 106,
+      versionHelp = true,
+      description = "Show the version of Tablelog.")
+  @SuppressWarnings("unused")
+  private boolean versionRequested;
+
+  private Main(GlobalOptions options, Console console) {
+    this.options = options;
+    this.console = console;
+  }
+
+  public static void main(String[] arguments) {
+    // Unlike System.out, this stream reports a full disk or a closed pipe.
+    Writer output =
+        new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
+    System.exit(
+        runCommandLine(
+            List.of(arguments),
+            System.getenv(),
+            output,
+            new OutputStreamWriter(System.err, UTF_8)));
+  }
+
+  /** Runs one command line in this process, and returns its exit code. */
+  public static int runCommandLine(
+      List<String> arguments, Map<String, String> environment, Writer output, Writer errorOutput) {
+    PrintWriter errorWriter = new PrintWriter(errorOutput, true);
+    Main root = new Main(new GlobalOptions(environment), new Console(output, errorWriter));
+    CommandLine commandLine = new CommandLine(root);
+    selectCommands(arguments).forEach(commandLine::addSubcommand);
+    commandLine
+        .getCommandSpec()
+        .version(
+            "tablelog "
+                + Objects.requireNonNullElse(
+                    Main.class.getPackage().getImplementationVersion(), "(development build)"));
+    commandLine
+        .registerConverter(Duration.class, Main::convertDuration)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(30)
+        .setOut(new PrintWriter(output, true))
+        .setErr(errorWriter)
+        .setParameterExceptionHandler(
+            (failure, unused) -> ErrorReporter.reportFailure(root, failure))
+        .setExecutionExceptionHandler(
+            (failure, command, result) -> ErrorReporter.reportFailure(root, failure));
+    try {
+      return commandLine.execute(
+          arguments.isEmpty() ? new String[] {"--help"} : arguments.toArray(String[]::new));
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      return ErrorReporter.reportFailure(root, e);
+    }
+  }
+
+  @Override
+  public GlobalOptions getOptions() {
+    return options;
+  }
+
+  @Override
+  public Console getConsole() {
+    return console;
+  }
+
+  /** Building a command's model is slow, so commands that no argument names are omitted. */
+  private static List<Class<?>> selectCommands(List<String> arguments) {
+    List<Class<?>> commands = new ArrayList<>(BUILT_IN_COMMANDS);
+    ServiceLoader.load(CommandPlugin.class).stream()
+        .forEach(provider -> commands.add(provider.type()));
+    List<Class<?>> namedCommands =
+        commands.stream()
+            .filter(command -> arguments.contains(command.getAnnotation(Command.class).name()))
+            .toList();
+    return namedCommands.isEmpty() || arguments.contains("help") ? commands : namedCommands;
+  }
+
+  private static Duration convertDuration(String text) {
+    try {
+      return Quantities.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Options, output and error handling that all subcommands share. */
+@NullMarked
+package io.tablelog.cli.framework;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,129 @@
+package io.tablelog.cli.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.client.Committed;
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code alter} subcommand. */
+@Command(
+    name = "alter",
+    description =
+        "Change a table's schema or properties. All changes apply in order, as one commit.",
+    footer = {
+      "  tablelog alter tags --add-column \"score int\" --rename-column seen=seen_at",
+      "  tablelog alter tags --widen-column \"score bigint\" --drop-column address.zip"
+    })
+public final class AlterCommand extends TableCommand {
+  /** Each repetition of this group holds one option, which preserves their order. */
+  static final class Alteration {
+    @Option(
+        names = "--add-column",
+        order = 1,
+        paramLabel = "'NAME TYPE'",
+        description =
+            "Add a nullable column. A nested field's name is a path, such as address.zip.")
+    private @Nullable String addedColumn;
+
+    @Option(names = "--drop-column", order = 2, paramLabel = "NAME", description = "Drop a column.")
+    private @Nullable String droppedColumn;
+
+    @Option(
+        names = "--rename-column",
+        order = 3,
+        paramLabel = "NAME=NEW_NAME",
+        description = "Rename a column, and keep its values.")
+    private @Nullable String renamedColumn;
+
+    @Option(
+        names = "--widen-column",
+        order = 4,
+        paramLabel = "'NAME TYPE'",
+        description = "Widen int to bigint, float to double, or a decimal's precision.")
+    private @Nullable String widenedColumn;
+
+    @Option(
+        names = "--make-nullable",
+        order = 5,
+        paramLabel = "NAME",
+        description = "Remove a 'not null' constraint.")
+    private @Nullable String nullableColumn;
+
+    @Option(
+        names = "--set-property",
+        order = 6,
+        paramLabel = "KEY=VALUE",
+        description = "Set a table property.")
+    private @Nullable String property;
+
+    @Option(
+        names = "--remove-property",
+        order = 7,
+        paramLabel = "KEY",
+        description = "Remove a table property.")
+    private @Nullable String removedProperty;
+
+    SchemaChange parseChange() {
+      if (addedColumn != null) {
+        return parsePair(
+            addedColumn, ' ', (path, type) -> SchemaChange.addColumn(path, Type.parse(type)));
+      } else if (droppedColumn != null) {
+        return SchemaChange.dropColumn(droppedColumn);
+      } else if (renamedColumn != null) {
+        return parsePair(renamedColumn, '=', SchemaChange::renameColumn);
+      } else if (widenedColumn != null) {
+        return parsePair(
+            widenedColumn, ' ', (path, type) -> SchemaChange.widenColumn(path, Type.parse(type)));
+      } else if (nullableColumn != null) {
+        return SchemaChange.makeNullable(nullableColumn);
+      } else if (property != null) {
+        return parsePair(property, '=', SchemaChange::setProperty);
+      }
+      return SchemaChange.removeProperty(Objects.requireNonNull(removedProperty));
+    }
+  }
+
+  @ArgGroup(exclusive = true, multiplicity = "0..*")
+  private List<Alteration> alterations = new ArrayList<>();
+
+  @Override
+  protected void validateArguments() {
+    checkArgument(
+        !alterations.isEmpty(),
+        "Pass at least one change, such as --add-column; see 'tablelog alter --help'");
+  }
+
+  @Override
+  void runWithTable(Table table) {
+    Committed commit =
+        table.alter(alterations.stream().map(Alteration::parseChange).toArray(SchemaChange[]::new));
+    printCommit(
+        commit,
+        commit,
+        "the schema is " + table.getSnapshotAt(commit.version()).getDefinition().getSchema());
+  }
+
+  /** Splits at the first {@code separator} outside a double-quoted name. */
+  private static SchemaChange parsePair(
+      String text, char separator, BiFunction<String, String, SchemaChange> factory) {
+    boolean quoted = false;
+    for (int index = 0; index < text.length(); index++) {
+      quoted ^= text.charAt(index) == '"';
+      if (!quoted && text.charAt(index) == separator) {
+        return factory.apply(text.substring(0, index), text.substring(index + 1));
+      }
+    }
+    throw new IllegalArgumentException(
+        "Expected two parts separated by '%s', but got '%s'".formatted(separator, text));
+  }
+}

@@ -1,0 +1,106 @@
+package io.tablelog.cli.table;
+
+import static io.tablelog.cli.framework.Quantities.formatByteCount;
+import static io.tablelog.cli.framework.Quantities.formatCount;
+
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The {@code describe} subcommand. */
+@Command(
+    name = "describe",
+    description = "Show a table's schema, version and size.",
+    footer = {"  tablelog describe tags", "  tablelog describe tags --version 12 --json"})
+public final class DescribeCommand extends TableCommand {
+  private record Column(int id, String name, String type, boolean nullable) {}
+
+  private record Result(
+      String table,
+      String location,
+      long version,
+      Instant timestamp,
+      long oldestRetainedVersion,
+      long fileCount,
+      long rowCount,
+      long byteCount,
+      long logSequence,
+      long checkpointSequence,
+      List<Column> columns,
+      List<String> partitionBy,
+      Map<String, String> properties) {}
+
+  @Mixin private final VersionOptions versionOptions = new VersionOptions();
+
+  @Override
+  void runWithTable(Table table) {
+    Snapshot snapshot = versionOptions.getSnapshot(table);
+    TableDefinition definition = snapshot.getDefinition();
+    Result result =
+        new Result(
+            table.getName(),
+            table.getLocation(),
+            snapshot.getVersion(),
+            snapshot.getTimestamp(),
+            snapshot.getOldestRetainedVersion(),
+            snapshot.getFileCount(),
+            snapshot.getRowCount(),
+            snapshot.getByteCount(),
+            snapshot.getLogSequence(),
+            snapshot.getCheckpointSequence(),
+            definition.getSchema().getFields().stream()
+                .map(
+                    field ->
+                        new Column(
+                            field.id(), field.name(), field.type().toString(), field.nullable()))
+                .toList(),
+            definition.getPartitionFields().stream().map(Field::name).toList(),
+            definition.getProperties());
+    if (getOptions().isJson()) {
+      getConsole().printJson(result);
+    } else {
+      printText(result);
+    }
+  }
+
+  private void printText(Result result) {
+    printField("Table", result.table());
+    printField("Location", result.location());
+    printField(
+        "Version",
+        "%d, committed %s; the oldest retained is %d"
+            .formatted(result.version(), result.timestamp(), result.oldestRetainedVersion()));
+    printField(
+        "Size",
+        String.join(
+            ", ",
+            formatCount(result.rowCount(), "row"),
+            formatCount(result.fileCount(), "file"),
+            formatByteCount(result.byteCount())));
+    printField(
+        "Log",
+        formatCount(result.logSequence(), "object")
+            + "; "
+            + (result.checkpointSequence() == 0
+                ? "no checkpoint"
+                : "the checkpoint covers " + result.checkpointSequence()));
+    result.properties().forEach((key, value) -> printField("Property", key + "=" + value));
+    getConsole().printLine("");
+    printItems(
+        result.columns().iterator(),
+        List.of("id", "column", "type", "nullable", "partition"),
+        column ->
+            List.of(
+                column.id(),
+                column.name(),
+                column.type(),
+                column.nullable() ? "yes" : "no",
+                result.partitionBy().contains(column.name()) ? "yes" : ""));
+  }
+}
