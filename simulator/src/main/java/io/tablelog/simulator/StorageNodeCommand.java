@@ -1,0 +1,121 @@
+package io.tablelog.simulator;
+
+import io.tablelog.simulator.fault.LatencyProfile;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Runs one storage node in the foreground, as a subcommand or as a main class. */
+@Command(
+    name = "storage-node",
+    description = "Run one node of the object-store simulator in the foreground.",
+    showDefaultValues = true)
+public final class StorageNodeCommand implements Callable<Integer> {
+  /** Keeps an idle node small. The heap grows on demand, and is mostly bodies in transit. */
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms24m",
+          "-Xmn16m",
+          "-Xmx1g",
+          "-XX:CICompilerCount=2",
+          "-XX:-UsePerfData",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--node-index", description = "This node's index in --endpoints.")
+  private int nodeIndex;
+
+  @Option(
+      names = "--endpoints",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue = "http://127.0.0.1:9000",
+      description = "All nodes as http://HOST:PORT, in the same order on every node.")
+  private List<URI> endpoints;
+
+  @Option(
+      names = "--bind-address",
+      description = "The address to listen on. The simulator authenticates nobody.")
+  private String bindAddress = StorageNodeSettings.LOOPBACK_ADDRESS;
+
+  @Option(names = "--data-directory", required = true, description = "This node's own directory.")
+  private Path dataDirectory;
+
+  @Option(names = "--profile", description = "none, s3-standard or s3-express.")
+  private String profileName = LatencyProfile.NONE.toString();
+
+  @Option(
+      names = "--bucket",
+      split = ",",
+      paramLabel = "NAME",
+      description = "A bucket that exists from the start.")
+  private List<String> buckets = new ArrayList<>();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new StorageNodeCommand()).execute(arguments));
+  }
+
+  /** Returns the command line of a process that runs a node from this JVM's class path. */
+  public static List<String> buildProcessCommand(StorageNodeSettings settings) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JVM_OPTIONS);
+    Collections.addAll(
+        command,
+        "-cp",
+        System.getProperty("java.class.path"),
+        StorageNodeCommand.class.getName(),
+        "--node-index=" + settings.nodeIndex(),
+        "--endpoints="
+            + settings.endpoints().stream().map(URI::toString).collect(Collectors.joining(",")),
+        "--bind-address=" + settings.bindAddress(),
+        "--data-directory=" + settings.dataDirectory().toAbsolutePath(),
+        "--profile=" + settings.profile());
+    settings.buckets().forEach(bucket -> command.add("--bucket=" + bucket));
+    return command;
+  }
+
+  /** Runs until the process is terminated. No shutdown step is needed: SIGKILL is as safe. */
+  @Override
+  public Integer call() throws InterruptedException {
+    try (StorageNode node = StorageNode.start(createSettings())) {
+      spec.commandLine()
+          .getErr()
+          .println("Storage node " + nodeIndex + " listens on " + node.getEndpoint());
+      new CountDownLatch(1).await();
+      return CommandLine.ExitCode.OK;
+    } catch (IOException e) {
+      spec.commandLine().getErr().println(e.getMessage());
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+  }
+
+  private StorageNodeSettings createSettings() {
+    try {
+      return new StorageNodeSettings(
+          nodeIndex,
+          endpoints,
+          bindAddress,
+          dataDirectory,
+          LatencyProfile.parseName(profileName),
+          buckets);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+}

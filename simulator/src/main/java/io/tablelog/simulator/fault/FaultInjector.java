@@ -1,0 +1,105 @@
+package io.tablelog.simulator.fault;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
+
+/** Holds one node's current profile and faults, and counts its requests. Thread-safe. */
+public final class FaultInjector {
+  private final AtomicLongArray requestCounts = new AtomicLongArray(RequestKind.values().length);
+  private final Map<String, Integer> prefixCountsInWindow = new HashMap<>();
+  private long windowSecond;
+  private volatile LatencyProfile profile;
+  private volatile Faults faults = Faults.NONE;
+
+  public FaultInjector(LatencyProfile profile) {
+    this.profile = profile;
+  }
+
+  public LatencyProfile getProfile() {
+    return profile;
+  }
+
+  public void setProfile(LatencyProfile profile) {
+    this.profile = profile;
+  }
+
+  public Faults getFaults() {
+    return faults;
+  }
+
+  /** Replaces all faults; throws {@link IllegalArgumentException} if a value is out of range. */
+  public void setFaults(Faults faults) {
+    faults.checkValues();
+    this.faults = faults;
+  }
+
+  /** Returns the number of S3 requests since the node started, failed ones included. */
+  public Map<RequestKind, Long> getRequestCounts() {
+    Map<RequestKind, Long> counts = new EnumMap<>(RequestKind.class);
+    for (RequestKind kind : RequestKind.values()) {
+      counts.put(kind, requestCounts.get(kind.ordinal()));
+    }
+    return counts;
+  }
+
+  public boolean isPartitioned(int firstNode, int secondNode) {
+    Set<Integer> isolatedNodes = faults.isolatedNodes;
+    return isolatedNodes.contains(firstNode) != isolatedNodes.contains(secondNode);
+  }
+
+  /** Counts a request, and draws its latency and fault. */
+  public RequestPlan planRequest(RequestKind kind, String key) {
+    requestCounts.incrementAndGet(kind.ordinal());
+    Faults current = faults;
+    RandomGenerator random = ThreadLocalRandom.current();
+    double latencyMillis = profile.drawLatencyMillis(kind, random);
+    if (random.nextDouble() < current.stallRatio) {
+      latencyMillis += (double) current.stallMillis;
+    }
+    if (kind == RequestKind.LIST) {
+      latencyMillis += (double) current.listDelayMillis;
+    }
+    long bandwidth = current.bandwidthBytesPerSecond;
+    return new RequestPlan(
+        drawOutcome(current, kind, key, random),
+        (long) (latencyMillis * 1e6),
+        TimeUnit.MILLISECONDS.toNanos(current.lateWriteDelayMillis),
+        bandwidth > 0 ? bandwidth : profile.uploadBytesPerSecond,
+        bandwidth > 0 ? bandwidth : profile.downloadBytesPerSecond);
+  }
+
+  private RequestPlan.Outcome drawOutcome(
+      Faults current, RequestKind kind, String key, RandomGenerator random) {
+    if (current.outage) {
+      return RequestPlan.Outcome.OUTAGE;
+    } else if (!current.prefixRateLimits.isEmpty() && exceedsRate(current.prefixRateLimits, key)) {
+      return RequestPlan.Outcome.SLOW_DOWN;
+    } else if (kind == RequestKind.CONDITIONAL_PUT && random.nextDouble() < current.conflictRatio) {
+      return RequestPlan.Outcome.CONFLICT;
+    } else if (kind.isWrite() && random.nextDouble() < current.lostResponseRatio) {
+      return RequestPlan.Outcome.LOST_RESPONSE;
+    } else if (kind.isWrite() && random.nextDouble() < current.lateWriteRatio) {
+      return RequestPlan.Outcome.LATE_WRITE;
+    }
+    return RequestPlan.Outcome.NORMAL;
+  }
+
+  private synchronized boolean exceedsRate(Map<String, Integer> limits, String key) {
+    long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    if (second != windowSecond) {
+      windowSecond = second;
+      prefixCountsInWindow.clear();
+    }
+    return limits.entrySet().stream()
+        .filter(limit -> key.startsWith(limit.getKey()))
+        .anyMatch(
+            limit ->
+                prefixCountsInWindow.merge(limit.getKey(), 1, Integer::sum) > limit.getValue());
+  }
+}

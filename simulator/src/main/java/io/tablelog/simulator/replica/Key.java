@@ -1,0 +1,62 @@
+package io.tablelog.simulator.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable byte string, ordered by unsigned bytes as S3 orders the UTF-8 form of its keys. */
+public final class Key implements Comparable<Key> {
+  /** Sorts before every other key. */
+  public static final Key MIN = new Key(new byte[0]);
+
+  /** Sorts after every UTF-8 string, because UTF-8 never contains the byte 0xFF. */
+  public static final Key MAX = new Key(new byte[] {(byte) 0xFF});
+
+  private final byte[] bytes;
+
+  /** Takes ownership of {@code bytes}. */
+  public Key(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public static Key encodeText(String text) {
+    return new Key(text.getBytes(UTF_8));
+  }
+
+  /** Returns the backing array, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** Returns the smallest key that is greater than this one. */
+  public Key getSuccessor() {
+    return new Key(Arrays.copyOf(bytes, bytes.length + 1));
+  }
+
+  /** Returns an exclusive upper bound of the UTF-8 keys that start with this one. */
+  public Key getPrefixEnd() {
+    return new Key(Bytes.concat(bytes, MAX.bytes));
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, UTF_8);
+  }
+}

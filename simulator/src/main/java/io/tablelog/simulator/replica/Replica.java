@@ -1,0 +1,221 @@
+package io.tablelog.simulator.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The Paxos acceptor of every key in a replica group. Thread-safe.
+ *
+ * <p>A new replica neither votes nor answers reads until {@link #startVoting}. Its epoch acts as a
+ * promise on all keys: it refuses every proposal from an older epoch.
+ */
+public final class Replica implements AutoCloseable {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MAX_INLINE_KEY_COUNT = 16;
+
+  private final DiskStore disk;
+  private final GroupCommitWriter writer;
+  private final Promises promises = new Promises();
+  private final ExecutorService bulkExecutor =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("replica-bulk", true));
+  private volatile long epoch;
+  private CompletableFuture<Void> epochDurability = completedFuture(null);
+  private volatile boolean isVoting;
+
+  /**
+   * Opens the replica's data directory.
+   *
+   * @param identity names the node's index and cluster size; a directory of another is refused
+   */
+  public Replica(Path directory, String identity) throws IOException {
+    disk = new DiskStore(directory, identity);
+    writer = new GroupCommitWriter(disk);
+    epoch = disk.readEpoch();
+  }
+
+  /** Ends the catch-up phase. */
+  public void startVoting() {
+    isVoting = true;
+  }
+
+  public boolean isVoting() {
+    return isVoting && !writer.hasFailed();
+  }
+
+  /** Returns the number of batches that were written, each with one fsync. */
+  public long getSyncCount() {
+    return writer.getSyncCount();
+  }
+
+  /** Handles a request; a replica that cannot answer fails the future. Never waits for an fsync. */
+  public CompletableFuture<Reply> handleRequest(Request request) {
+    try {
+      if (request instanceof Request.Read read) {
+        checkAvailability(read.isCatchUp());
+        return runRequest(read.keys().size(), () -> readKeys(read));
+      } else if (request instanceof Request.Scan scan) {
+        checkAvailability(scan.isCatchUp());
+        return CompletableFuture.supplyAsync(() -> scanKeys(scan), bulkExecutor);
+      } else if (request instanceof Request.Prepare prepare) {
+        checkAvailability(false);
+        return prepareKey(prepare);
+      } else if (request instanceof Request.Accept accept) {
+        checkAvailability(false);
+        return runRequest(accept.entries().size(), () -> acceptEntries(accept));
+      }
+      return confirmEpoch(((Request.RaiseEpoch) request).epoch());
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+  }
+
+  /**
+   * Stores entries copied from peers. Only catch-up calls it, with ballots above the stored ones.
+   */
+  public synchronized CompletableFuture<Void> installEntries(List<Entry> entries) {
+    return writer.submitWrites(
+        epoch, entries.stream().map(entry -> new DiskStore.Write(entry, true)).toList());
+  }
+
+  private void checkAvailability(boolean isCatchUp) {
+    if (!isCatchUp && !isVoting()) {
+      throw new UnavailableException("The replica is catching up or its disk has failed");
+    }
+  }
+
+  /** Keeps large requests off the network threads, and small ones free of a thread switch. */
+  private CompletableFuture<Reply> runRequest(
+      int keyCount, Supplier<CompletableFuture<Reply>> handler) {
+    return keyCount <= MAX_INLINE_KEY_COUNT
+        ? handler.get()
+        : completedFuture(handler).thenComposeAsync(Supplier::get, bulkExecutor);
+  }
+
+  private CompletableFuture<Reply> readKeys(Request.Read read) {
+    List<Entry> entries = new ArrayList<>();
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    int byteCount = 0;
+    for (Key key : read.keys()) {
+      Entry entry = readLatestEntry(key, read.includesBody(), writes);
+      entries.add(entry);
+      byteCount += entry.getByteCount();
+      if (byteCount > MAX_REPLY_BYTES) {
+        break;
+      }
+    }
+    boolean isTruncated = entries.size() < read.keys().size();
+    return replyAfterWrites(writes, new Reply(epoch, Ballot.ZERO, entries, isTruncated));
+  }
+
+  private Reply scanKeys(Request.Scan scan) {
+    List<Entry> entries = new ArrayList<>();
+    AtomicInteger byteCount = new AtomicInteger();
+    BooleanSupplier isFull =
+        () -> entries.size() >= scan.limit() || byteCount.get() > MAX_REPLY_BYTES;
+    disk.scanEntries(
+        scan.start(),
+        scan.end(),
+        entry -> {
+          entries.add(entry);
+          byteCount.addAndGet(entry.getByteCount());
+          return !isFull.getAsBoolean();
+        });
+    return new Reply(epoch, Ballot.ZERO, entries, isFull.getAsBoolean());
+  }
+
+  private synchronized CompletableFuture<Reply> prepareKey(Request.Prepare prepare) {
+    Ballot ballot = prepare.ballot();
+    List<CompletableFuture<Void>> writes = new ArrayList<>(List.of(raiseEpoch(ballot.epoch())));
+    Entry accepted = readLatestEntry(prepare.key(), true, writes);
+    Ballot promised = Ballot.selectMax(getMinimumBallot(accepted, ballot), new Ballot(epoch, 0, 0));
+    if (ballot.isAfter(promised)) {
+      promises.addPromise(prepare.key(), ballot);
+      promised = ballot;
+    }
+    return replyAfterWrites(writes, new Reply(epoch, promised, List.of(accepted), false));
+  }
+
+  private synchronized CompletableFuture<Reply> acceptEntries(Request.Accept accept) {
+    if (writer.isOverloaded()) {
+      throw new UnavailableException("The replica's write queue is full");
+    }
+    List<CompletableFuture<Void>> writes = new ArrayList<>(List.of(raiseEpoch(accept.epoch())));
+    List<DiskStore.Write> newWrites = new ArrayList<>();
+    List<Entry> refusals = new ArrayList<>();
+    for (Entry entry : accept.entries()) {
+      Entry accepted = readLatestEntry(entry.key(), false, writes);
+      Ballot minimum = getMinimumBallot(accepted, entry.ballot());
+      if (accept.epoch() < epoch || minimum.isAfter(entry.ballot())) {
+        refusals.add(Entry.createEmpty(entry.key(), minimum));
+      } else if (entry.ballot().isAfter(accepted.ballot())) {
+        promises.removePromise(entry.key());
+        newWrites.add(new DiskStore.Write(entry, !accepted.ballot().equals(Ballot.ZERO)));
+      }
+    }
+    if (!newWrites.isEmpty()) {
+      writes.add(writer.submitWrites(epoch, newWrites));
+    }
+    return replyAfterWrites(writes, Reply.createComplete(epoch, refusals));
+  }
+
+  /** The reply follows every write of an older epoch to disk, so a later scan sees all of them. */
+  private synchronized CompletableFuture<Reply> confirmEpoch(long minimumEpoch) {
+    CompletableFuture<Void> durability = raiseEpoch(minimumEpoch);
+    return replyAfterWrites(List.of(durability), Reply.createComplete(epoch, List.of()));
+  }
+
+  private synchronized CompletableFuture<Void> raiseEpoch(long minimumEpoch) {
+    if (minimumEpoch > epoch) {
+      epoch = minimumEpoch;
+      epochDurability = writer.submitWrites(minimumEpoch, List.of());
+    }
+    return epochDurability;
+  }
+
+  private Ballot getMinimumBallot(Entry accepted, Ballot proposed) {
+    return Ballot.selectMax(accepted.ballot(), promises.getMinimumBallot(accepted.key(), proposed));
+  }
+
+  /**
+   * Returns the newest accepted entry; if it is not yet durable, adds its write to {@code writes}.
+   */
+  private Entry readLatestEntry(
+      Key key, boolean includesBody, List<CompletableFuture<Void>> writes) {
+    GroupCommitWriter.PendingEntry pending = writer.findPendingEntry(key);
+    if (pending == null) {
+      return disk.readEntry(key, includesBody);
+    }
+    writes.add(pending.durability());
+    Entry entry = pending.entry();
+    return includesBody ? entry : new Entry(key, entry.ballot(), entry.header(), Entry.NO_BYTES);
+  }
+
+  private static CompletableFuture<Reply> replyAfterWrites(
+      List<CompletableFuture<Void>> writes, Reply reply) {
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> reply);
+  }
+
+  /** Closes the disk. The caller has stopped every thread that sends requests. */
+  @Override
+  public void close() {
+    isVoting = false;
+    bulkExecutor.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(bulkExecutor);
+    writer.close();
+    disk.close();
+  }
+}

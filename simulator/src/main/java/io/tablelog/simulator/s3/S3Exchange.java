@@ -1,0 +1,111 @@
+package io.tablelog.simulator.s3;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.tablelog.simulator.fault.RequestPlan;
+import io.tablelog.simulator.http.Exchange;
+import io.tablelog.simulator.http.Response;
+import io.tablelog.simulator.object.S3Error;
+import io.tablelog.simulator.object.S3Exception;
+import io.tablelog.simulator.replication.Futures;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One S3 request, timed by its plan. The operation starts a third of the way through the planned
+ * latency and the response is held until its end, so replication is within that latency.
+ */
+final class S3Exchange implements Exchange {
+  private final long arrivalNanos = System.nanoTime();
+  private final RequestPlan plan;
+  private final RequestBody body;
+  private final Function<RequestBody.Content, CompletableFuture<Response>> operation;
+  private final EventLoop eventLoop;
+  private @Nullable S3Exception bodyFailure;
+
+  S3Exchange(
+      RequestPlan plan,
+      RequestBody body,
+      Function<RequestBody.Content, CompletableFuture<Response>> operation,
+      EventLoop eventLoop) {
+    this.plan = plan;
+    this.body = body;
+    this.operation = operation;
+    this.eventLoop = eventLoop;
+  }
+
+  @Override
+  public CompletableFuture<?> receiveContent(ByteBuf content) {
+    try {
+      return body.receiveBytes(content);
+    } catch (S3Exception e) {
+      bodyFailure = e;
+      return completedFuture(null);
+    }
+  }
+
+  @Override
+  public Optional<Response> findRefusal() {
+    return Optional.ofNullable(bodyFailure).map(ObjectHandlers::createErrorResponse);
+  }
+
+  @Override
+  public void abortRequest() {
+    body.releaseBuffers();
+    body.discardContent();
+  }
+
+  @Override
+  public CompletableFuture<Response> finishRequest() {
+    long uploadedNanos =
+        arrivalNanos + Response.getTransferNanos(body.getSize(), plan.uploadBytesPerSecond());
+    long executionNanos = uploadedNanos + plan.latencyNanos() / 3;
+    long responseNanos = uploadedNanos + plan.latencyNanos();
+    CompletableFuture<Response> response =
+        switch (plan.outcome()) {
+          case NORMAL -> executeAt(executionNanos);
+          case LOST_RESPONSE ->
+              executeAt(executionNanos).thenCompose(unused -> new CompletableFuture<>());
+          case LATE_WRITE -> {
+            var unused = executeAt(responseNanos + plan.lateWriteDelayNanos());
+            yield createInjectedError(S3Error.INTERNAL_ERROR);
+          }
+          case OUTAGE -> rejectRequest(S3Error.SERVICE_UNAVAILABLE);
+          case SLOW_DOWN -> rejectRequest(S3Error.SLOW_DOWN);
+          case CONFLICT -> rejectRequest(S3Error.CONDITIONAL_REQUEST_CONFLICT);
+        };
+    return response.thenCombine(
+        Futures.waitUntil(eventLoop, responseNanos),
+        (result, elapsed) -> result.withRate(plan.downloadBytesPerSecond()));
+  }
+
+  private CompletableFuture<Response> executeAt(long executionNanos) {
+    CompletableFuture<RequestBody.Content> content =
+        completedFuture(body).thenCompose(RequestBody::finishContent);
+    body.releaseBuffers();
+    return content
+        .whenComplete(
+            (verified, failure) -> {
+              if (failure != null) {
+                body.discardContent();
+              }
+            })
+        .thenCombine(Futures.waitUntil(eventLoop, executionNanos), (verified, elapsed) -> verified)
+        .thenCompose(operation)
+        .exceptionally(ObjectHandlers::createErrorResponse);
+  }
+
+  private CompletableFuture<Response> rejectRequest(S3Error error) {
+    abortRequest();
+    return createInjectedError(error);
+  }
+
+  private static CompletableFuture<Response> createInjectedError(S3Error error) {
+    return completedFuture(
+        ObjectHandlers.createErrorResponse(error.createException("Injected by the simulator")));
+  }
+}

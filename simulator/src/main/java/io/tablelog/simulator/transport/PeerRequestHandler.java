@@ -1,0 +1,50 @@
+package io.tablelog.simulator.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.tablelog.simulator.replica.Replica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the replica requests of one connection from another node. */
+public final class PeerRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerRequestHandler.class);
+
+  private final Replica replica;
+
+  private PeerRequestHandler(Replica replica) {
+    this.replica = replica;
+  }
+
+  public static void addHandlers(ChannelPipeline pipeline, Replica replica) {
+    MessageCodec.addFraming(pipeline);
+    pipeline.channel().config().setWriteBufferWaterMark(PeerClient.WRITE_BUFFER_LIMITS);
+    pipeline.addLast(new PeerRequestHandler(replica));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    long callId = frame.readLong();
+    Channel channel = context.channel();
+    var unused =
+        replica
+            .handleRequest(MessageCodec.readRequest(frame))
+            .whenComplete(
+                (reply, failure) ->
+                    MessageCodec.writeFrame(
+                        channel,
+                        callId,
+                        // A caller that reads no replies must not fill this node's memory.
+                        output ->
+                            MessageCodec.writeReply(output, channel.isWritable() ? reply : null)));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    var unused = context.close();
+  }
+}
