@@ -74,6 +74,11 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return Partition.readPartition(new ByteReader(bytes, offset, end));
   }
 
+  /** Returns whether {@link #getPartition} equals {@code partition}, without decoding it. */
+  public boolean isInPartition(Partition partition) {
+    return partition.isPrefixOf(bytes, offset, end);
+  }
+
   /** Returns the key relative to the table root, or the absolute location of an imported file. */
   public String getPath() {
     return PathCodec.readPath(seekPath());
@@ -108,12 +113,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   /** Returns the statistics of one column, or null if the file has none for it. */
   public @Nullable ColumnStatistics findStatistics(int fieldId) {
     StatisticsCursor cursor = seekStatistics();
-    while (cursor.readNext() && cursor.fieldId <= fieldId) {
-      if (cursor.fieldId == fieldId) {
-        return cursor.toStatistics();
-      }
-    }
-    return null;
+    return fieldId >= 0 && cursor.seekField(fieldId) ? cursor.toStatistics() : null;
   }
 
   /** Returns the 64-bit hash of the encoding. A digest is the wrapping sum of these hashes. */

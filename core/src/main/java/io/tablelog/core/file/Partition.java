@@ -114,6 +114,11 @@ public final class Partition implements Comparable<Partition>, Serializable {
     return Arrays.copyOf(bytes, bytes.length - 1);
   }
 
+  boolean isPrefixOf(byte[] encoding, int offset, int end) {
+    return Arrays.equals(
+        bytes, 0, bytes.length, encoding, offset, Math.min(offset + bytes.length, end));
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes, 0, bytes.length);
   }

@@ -79,6 +79,16 @@ final class StatisticsCursor {
     return true;
   }
 
+  /** Moves forward to {@code targetFieldId}, and returns whether it has statistics. */
+  boolean seekField(int targetFieldId) {
+    while (fieldId < targetFieldId) {
+      if (!readNext()) {
+        return false;
+      }
+    }
+    return fieldId == targetFieldId;
+  }
+
   /** Refuses inverted bounds, for which a summary of several files would not be conservative. */
   void checkBounds() {
     checkArgument(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class PartCache {
+  private static final int MIN_PART_BYTE_COUNT = 128;
+  private static final int MAX_PART_BYTE_COUNT = 2 << 20;
   private static final int ENTRY_OVERHEAD_BYTE_COUNT = 256;
   private static final long MIN_LOADING_BYTE_COUNT = 8 << 20;
   private static final long MAX_LOADING_BYTE_COUNT = 128 << 20;
@@ -27,12 +30,28 @@ public final class PartCache {
   record Key(String tableLocation, String partKey, long checksum, String variant) {}
 
   private final long maxByteCount;
+  private final int partByteCount;
   private final Cache<Key, Cacheable> values;
   private final Map<Key, CompletableFuture<Cacheable>> pendingLoads = new ConcurrentHashMap<>();
   private final LoadLimiter limiter;
 
   /** Creates a cache that retains at most {@code maxByteCount} bytes. */
   public PartCache(long maxByteCount) {
+    this(maxByteCount, MAX_PART_BYTE_COUNT);
+  }
+
+  /**
+   * Creates a cache whose users write file parts of about {@code partByteCount} uncompressed bytes.
+   * Small parts give a small table the layout of a large one, which is useful in tests.
+   */
+  public PartCache(long maxByteCount, int partByteCount) {
+    checkArgument(
+        partByteCount >= MIN_PART_BYTE_COUNT && partByteCount <= MAX_PART_BYTE_COUNT,
+        "partByteCount=%s is outside [%s, %s]",
+        partByteCount,
+        MIN_PART_BYTE_COUNT,
+        MAX_PART_BYTE_COUNT);
+    this.partByteCount = partByteCount;
     checkArgument(maxByteCount >= 0, "maxByteCount=%s is negative", maxByteCount);
     this.maxByteCount = maxByteCount;
     // One segment, because Guava divides the limit among segments. Reads take no lock.
@@ -52,6 +71,11 @@ public final class PartCache {
     return maxByteCount;
   }
 
+  /** Returns the target size of new file parts, which are the unit of loading and eviction. */
+  public int getPartByteCount() {
+    return partByteCount;
+  }
+
   /** Returns the memory in use, in time proportional to the number of entries. */
   public long getByteCount() {
     return values.asMap().values().stream().mapToLong(PartCache::computeWeight).sum();
@@ -65,8 +89,8 @@ public final class PartCache {
     values.put(key, value);
   }
 
-  void evict(Key key) {
-    values.invalidate(key);
+  void evictIf(Predicate<Key> condition) {
+    values.asMap().keySet().removeIf(condition);
   }
 
   /** Returns the cached value, or the result of a load in progress, or that of {@code loader}. */

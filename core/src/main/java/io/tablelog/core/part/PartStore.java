@@ -7,10 +7,13 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,9 +127,13 @@ public final class PartStore {
     cache.put(createKey(part, variant), value);
   }
 
-  /** Frees a cached value that is unlikely to be used again. */
-  public void evictCached(PartReference part, Variant<?> variant) {
-    cache.evict(createKey(part, variant));
+  /** Frees all cached values of {@code parts}, in time proportional to the cache's entry count. */
+  public void evictCached(List<PartReference> parts) {
+    if (!parts.isEmpty()) {
+      Set<String> keys = parts.stream().map(PartReference::getKey).collect(Collectors.toSet());
+      cache.evictIf(
+          key -> keys.contains(key.partKey()) && key.tableLocation().equals(tableLocation));
+    }
   }
 
   /** Returns the checksum of {@code length} bytes from {@code offset}. */

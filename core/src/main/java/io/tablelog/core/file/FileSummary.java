@@ -1,0 +1,143 @@
+package io.tablelog.core.file;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.core.file.ColumnStatistics.UNKNOWN_COUNT;
+import static io.tablelog.core.file.StatisticsCursor.ABSENT;
+
+import io.tablelog.core.schema.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the statistics of many files, so that a predicate which may match one of them also may
+ * match the summary. Partition values become statistics. Not thread-safe.
+ */
+public final class FileSummary {
+  // These limits keep manifests small for wide tables. Omitted statistics mean "may match".
+  private static final int MAX_COLUMN_COUNT = 16;
+  private static final int MAX_BOUND_BYTE_COUNT = 64;
+
+  private final List<Column> partitionColumns = new ArrayList<>();
+  private final List<Column> columns = new ArrayList<>();
+  private List<Integer> partitionFieldIds = List.of();
+  private @Nullable Partition lastPartition;
+
+  /** Adds a file, which must have the same partition fields as the earlier ones. */
+  public void add(DataFile file) {
+    Partition partition = file.getPartition();
+    if (lastPartition == null) {
+      partitionFieldIds = partition.getFieldIds();
+      createColumns(file);
+    }
+    if (!partition.equals(lastPartition)) {
+      checkArgument(
+          partition.getFieldIds().equals(partitionFieldIds),
+          "%s does not have partitionFieldIds=%s",
+          file,
+          partitionFieldIds);
+      for (int index = 0; index < partitionColumns.size(); index++) {
+        partitionColumns.get(index).addValue(partition.getValue(index));
+      }
+      lastPartition = partition;
+    }
+    long rowCount = file.getRowCount();
+    StatisticsCursor cursor = file.seekStatistics();
+    for (Column column : columns) {
+      if (cursor.seekField(column.fieldId)) {
+        column.addStatistics(cursor, rowCount);
+      } else {
+        column.addUnknown();
+      }
+    }
+  }
+
+  /** Returns an unpartitioned file with no rows, which holds the combined statistics. */
+  public DataFile build() {
+    DataFile.Builder summary = DataFile.builder().setPath("*");
+    partitionColumns.forEach(column -> summary.addStatistics(column.toStatistics()));
+    columns.forEach(column -> summary.addStatistics(column.toStatistics()));
+    return summary.build();
+  }
+
+  private void createColumns(DataFile file) {
+    partitionFieldIds.forEach(fieldId -> partitionColumns.add(new Column(fieldId)));
+    file.getStatistics().stream()
+        .map(ColumnStatistics::fieldId)
+        .filter(fieldId -> !partitionFieldIds.contains(fieldId))
+        .limit(MAX_COLUMN_COUNT)
+        .forEach(fieldId -> columns.add(new Column(fieldId)));
+  }
+
+  private static final class Column {
+    private final int fieldId;
+    private final Bound lower = new Bound(1);
+    private final Bound upper = new Bound(-1);
+    private boolean mayHaveNull;
+    private boolean mayHaveNan;
+
+    Column(int fieldId) {
+      this.fieldId = fieldId;
+    }
+
+    void addValue(@Nullable Value value) {
+      if (value == null) {
+        mayHaveNull = true;
+      } else {
+        byte[] bytes = value.toBytes();
+        lower.extendTo(bytes, 0, bytes.length);
+        upper.extendTo(bytes, 0, bytes.length);
+      }
+    }
+
+    void addStatistics(StatisticsCursor cursor, long rowCount) {
+      mayHaveNull |= cursor.nullCount != 0;
+      if (rowCount == 0 || cursor.nullCount != rowCount) {
+        mayHaveNan |= cursor.nanCount != 0;
+        lower.extendTo(cursor.bytes, cursor.lowerOffset, cursor.lowerEnd);
+        upper.extendTo(cursor.bytes, cursor.upperOffset, cursor.upperEnd);
+      }
+    }
+
+    void addUnknown() {
+      mayHaveNull = true;
+      mayHaveNan = true;
+      lower.isUnknown = true;
+      upper.isUnknown = true;
+    }
+
+    ColumnStatistics toStatistics() {
+      return new ColumnStatistics(
+          fieldId,
+          mayHaveNull ? UNKNOWN_COUNT : 0,
+          mayHaveNan ? UNKNOWN_COUNT : 0,
+          lower.toValue(),
+          upper.toValue());
+    }
+  }
+
+  /** A running minimum (sign 1) or maximum (sign -1). */
+  private static final class Bound {
+    private final int sign;
+    private @Nullable Value value;
+    private boolean isUnknown;
+
+    Bound(int sign) {
+      this.sign = sign;
+    }
+
+    void extendTo(byte[] bytes, int offset, int end) {
+      if (offset == ABSENT) {
+        isUnknown = true;
+      } else if (value == null || sign * value.compareToBytes(bytes, offset, end - offset) > 0) {
+        value = Value.fromBytes(bytes, offset, end - offset);
+      }
+    }
+
+    @Nullable Value toValue() {
+      return isUnknown || value == null || value.getByteCount() > MAX_BOUND_BYTE_COUNT
+          ? null
+          : value;
+    }
+  }
+}

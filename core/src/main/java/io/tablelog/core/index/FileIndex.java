@@ -1,0 +1,224 @@
+package io.tablelog.core.index;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.format.FileIndexManifest;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The live files at one version: a checkpoint's parts, which load lazily through the {@link
+ * io.tablelog.core.part.PartCache}, plus the changes since. Immutable and thread-safe. A future
+ * fails with {@link io.tablelog.core.part.DamagedPartException} if it needs a damaged part.
+ */
+public final class FileIndex {
+  private static final int LOAD_CONCURRENCY = 64;
+
+  private final PartStore store;
+  private final Base base;
+  private final Sources sources;
+  private final long lastVersion;
+
+  /**
+   * The checkpoint or the drop that the tail follows.
+   *
+   * @param supersededParts the parts that the checkpoint replaced, which may still be cached
+   */
+  private record Base(long version, long mergeCredit, List<PartReference> supersededParts) {}
+
+  private FileIndex(PartStore store, Base base, Sources sources, long lastVersion) {
+    this.store = store;
+    this.base = base;
+    this.sources = sources;
+    this.lastVersion = lastVersion;
+  }
+
+  /** Returns the index of version 0. */
+  public static FileIndex createEmpty(PartStore store) {
+    return new FileIndex(store, new Base(0, 0, List.of()), Sources.EMPTY, 0);
+  }
+
+  /** Returns a checkpoint's index, without I/O. */
+  public static FileIndex open(PartStore store, FileIndexManifest manifest) {
+    return createEmpty(store).rebase(manifest);
+  }
+
+  /** Returns the keys of a checkpoint's parts. A checkpoint never refers to a staged part. */
+  public static List<String> listPartKeys(FileIndexManifest manifest) {
+    return manifest.getPartsList().stream().map(PartReference::getKey).toList();
+  }
+
+  /**
+   * Applies an entry, without I/O. The caller has verified both sets, and guarantees that removed
+   * files are live, that added files are not, and that all files have the same partition fields.
+   */
+  public FileIndex apply(long version, FileSet added, FileSet removed) {
+    checkArgument(
+        version > lastVersion, "version=%s is not after version %s", version, lastVersion);
+    List<Integer> fieldIds =
+        sources.isEmpty() ? findPartitionFieldIds(added) : sources.partitionFieldIds();
+    Tail tail = sources.tail().append(version, added, removed);
+    return new FileIndex(
+        store, base, new Sources(sources.checkpointParts(), tail, fieldIds), version);
+  }
+
+  /**
+   * Returns the index after a drop at {@code version}. Later files may be partitioned otherwise.
+   */
+  public FileIndex clear(long version) {
+    return new FileIndex(store, new Base(version, 0, List.of()), Sources.EMPTY, version);
+  }
+
+  /**
+   * Returns the next files that may match, in ascending order. A warm, narrow scan completes before
+   * this method returns.
+   *
+   * @param resumeToken empty, or from the previous page of any index that has the same files
+   * @param maxByteCount limits the page's encoding, but a page has one file if any remain
+   */
+  public CompletableFuture<FilePage> scan(
+      BoundPredicate predicate, ByteString resumeToken, int maxByteCount) {
+    return Futures.call(
+        () ->
+            new PageScan(sources, store, predicate, resumeToken.toByteArray(), maxByteCount)
+                .readPage());
+  }
+
+  /** Returns those of {@code files} that equal no live file, sorted and distinct. */
+  public CompletableFuture<List<DataFile>> findMissing(List<DataFile> files) {
+    if (files.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return Work.runTask(
+        store,
+        files.size() > Work.MAX_INLINE_FILE_COUNT / 4,
+        () -> new FileLookup(files, store).findMissing(sources));
+  }
+
+  /** Loads and verifies every part that is not cached. */
+  public CompletableFuture<Void> loadAll() {
+    return loadParts(sources.listStoredParts());
+  }
+
+  /**
+   * Writes a checkpoint of this index. Every part that it writes is in the manifest.
+   *
+   * @param version the table version that this index represents
+   * @param rewriteAll whether to reuse no part, at a cost in proportion to the table
+   */
+  public CompletableFuture<FileIndexManifest> writeCheckpoint(
+      long version, PartWriter writer, boolean rewriteAll) {
+    checkArgument(version >= lastVersion, "version=%s is before version %s", version, lastVersion);
+    IndexWriter indexWriter = new IndexWriter(sources, version, writer);
+    return Work.runInBackground(
+        store,
+        () ->
+            rewriteAll ? indexWriter.rewriteAll() : indexWriter.writeIncrement(base.mergeCredit()));
+  }
+
+  /**
+   * Loads the parts of {@code manifest} that warm scans would otherwise wait for after a rebase.
+   */
+  public CompletableFuture<Void> prefetch(FileIndexManifest manifest) {
+    return Work.runInBackground(store, () -> loadParts(findReplacementParts(manifest)));
+  }
+
+  /**
+   * Returns an index with the same files that builds on {@code manifest}, without I/O. A manifest
+   * from before this index's checkpoint or drop is ignored.
+   */
+  public FileIndex rebase(FileIndexManifest manifest) {
+    long version = manifest.getVersion();
+    if (version < base.version()) {
+      return this;
+    }
+    checkArgument(
+        manifest.getDigest() == sumDigests(manifest.getPartsList()),
+        "The file manifest of version=%s has another digest than its parts",
+        version);
+    // Eviction is one checkpoint late, so that scans of recent versions stay warm.
+    store.evictCached(base.supersededParts());
+    List<StoredPart> parts = new ArrayList<>();
+    manifest.getPartsList().forEach(part -> parts.add(new StoredPart(part, false)));
+    Tail tail = sources.tail().dropThrough(version);
+    Set<String> keptKeys = new HashSet<>(listPartKeys(manifest));
+    tail.getStagedParts().getParts().forEach(part -> keptKeys.add(part.getReference().getKey()));
+    List<PartReference> superseded =
+        sources.listStoredParts().stream()
+            .map(StoredPart::getReference)
+            .filter(part -> !keptKeys.contains(part.getKey()))
+            .toList();
+    List<Integer> fieldIds =
+        parts.isEmpty() ? sources.partitionFieldIds() : findPartitionFieldIds(manifest.getParts(0));
+    return new FileIndex(
+        store,
+        new Base(version, manifest.getMergeCredit(), superseded),
+        new Sources(new PartSet(parts), tail, fieldIds),
+        Math.max(lastVersion, version));
+  }
+
+  static long sumDigests(List<PartReference> parts) {
+    long digest = 0;
+    for (PartReference part : parts) {
+      digest += part.getFiles().getDigest();
+    }
+    return digest;
+  }
+
+  private List<StoredPart> findReplacementParts(FileIndexManifest manifest) {
+    List<StoredPart> current = sources.listStoredParts();
+    List<StoredPart> resident = current.stream().filter(part -> part.isResident(store)).toList();
+    if (resident.isEmpty()) {
+      return List.of();
+    }
+    Set<String> nextKeys = new HashSet<>(listPartKeys(manifest));
+    PartSet replaced =
+        new PartSet(
+            resident.stream()
+                .filter(part -> !nextKeys.contains(part.getReference().getKey()))
+                .toList());
+    current.forEach(part -> nextKeys.remove(part.getReference().getKey()));
+    boolean isMostlyResident = 2 * resident.size() > current.size();
+    return manifest.getPartsList().stream()
+        .filter(part -> nextKeys.contains(part.getKey()))
+        .map(part -> new StoredPart(part, false))
+        .filter(
+            part ->
+                isMostlyResident
+                    || part.getTier() < MergePlanner.FIRST_LARGE_TIER
+                    || !replaced.findOverlapping(List.of(part.getRange())).isEmpty())
+        .toList();
+  }
+
+  private CompletableFuture<Void> loadParts(List<StoredPart> parts) {
+    // The results are dropped, so that parts can be evicted while later ones load.
+    return Futures.mapConcurrently(
+            parts, LOAD_CONCURRENCY, part -> part.loadFiles(store).thenAccept(files -> {}))
+        .thenAccept(unused -> {});
+  }
+
+  private static List<Integer> findPartitionFieldIds(FileSet files) {
+    if (files.getPartsCount() > 0) {
+      return findPartitionFieldIds(files.getParts(0));
+    }
+    FileList inline = FileList.wrapTrusted(files.getInlineFiles().toByteArray());
+    return inline.isEmpty() ? List.of() : inline.get(0).getPartition().getFieldIds();
+  }
+
+  private static List<Integer> findPartitionFieldIds(PartReference part) {
+    return Partition.fromSortKey(part.getFiles().getFirstKey().toByteArray()).getFieldIds();
+  }
+}

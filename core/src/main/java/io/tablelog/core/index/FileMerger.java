@@ -1,0 +1,130 @@
+package io.tablelog.core.index;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Merges sorted inputs and cancels each removal against an equal addition. Consecutive files of one
+ * input come out as one slice, so the cost follows the interleaving, not the number of files.
+ */
+final class FileMerger {
+  /** Non-empty slices whose concatenation is sorted. */
+  record Input(List<FileList> slices, boolean isRemoval) {
+    long getEncodedByteCount() {
+      long byteCount = 0;
+      for (FileList slice : slices) {
+        byteCount += slice.getEncodedByteCount();
+      }
+      return byteCount;
+    }
+  }
+
+  /** Receives the merged files in order. */
+  interface Output {
+    /** Returns false to stop the merge. */
+    boolean acceptFiles(FileList files, boolean isRemoval);
+  }
+
+  private FileMerger() {}
+
+  /** Returns true if {@code output} accepted all files. */
+  static boolean mergeInputs(List<Input> inputs, Output output) {
+    PriorityQueue<Cursor> cursors = new PriorityQueue<>();
+    for (Input input : inputs) {
+      if (!input.slices().isEmpty()) {
+        cursors.add(new Cursor(input));
+      }
+    }
+    while (!cursors.isEmpty()) {
+      Cursor lowest = cursors.remove();
+      int count =
+          cursors.isEmpty() ? lowest.countRemaining() : lowest.countBelow(cursors.element());
+      if (count == 0) {
+        if (!mergeEqualFiles(lowest, cursors, output)) {
+          return false;
+        }
+      } else if (output.acceptFiles(lowest.sliceFiles(count), lowest.isRemoval)) {
+        advanceCursor(lowest, count, cursors);
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean mergeEqualFiles(
+      Cursor first, PriorityQueue<Cursor> cursors, Output output) {
+    DataFile file = first.head;
+    FileList slice = first.sliceFiles(1);
+    int netCount = first.isRemoval ? -1 : 1;
+    advanceCursor(first, 1, cursors);
+    while (!cursors.isEmpty() && cursors.element().head.equals(file)) {
+      Cursor cursor = cursors.remove();
+      netCount += cursor.isRemoval ? -1 : 1;
+      advanceCursor(cursor, 1, cursors);
+    }
+    // A merge of only some changes can add, or remove, a restored file several times.
+    for (int copy = 0; copy < Math.abs(netCount); copy++) {
+      if (!output.acceptFiles(slice, netCount < 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void advanceCursor(Cursor cursor, int count, PriorityQueue<Cursor> cursors) {
+    if (cursor.skipFiles(count)) {
+      cursors.add(cursor);
+    }
+  }
+
+  private static final class Cursor implements Comparable<Cursor> {
+    private final Iterator<FileList> slices;
+    private final boolean isRemoval;
+    private FileList slice;
+    private int index;
+    private DataFile head;
+
+    Cursor(Input input) {
+      slices = input.slices().iterator();
+      isRemoval = input.isRemoval();
+      slice = slices.next();
+      head = slice.get(0);
+    }
+
+    int countRemaining() {
+      return slice.size() - index;
+    }
+
+    int countBelow(Cursor other) {
+      return Search.findNext(index, slice.size(), i -> slice.get(i).compareTo(other.head) >= 0)
+          - index;
+    }
+
+    FileList sliceFiles(int count) {
+      return slice.subList(index, index + count);
+    }
+
+    /** Returns false at the end of the input. */
+    boolean skipFiles(int count) {
+      index += count;
+      if (index == slice.size()) {
+        if (!slices.hasNext()) {
+          return false;
+        }
+        slice = slices.next();
+        index = 0;
+      }
+      head = slice.get(index);
+      return true;
+    }
+
+    @Override
+    public int compareTo(Cursor other) {
+      return head.compareTo(other.head);
+    }
+  }
+}

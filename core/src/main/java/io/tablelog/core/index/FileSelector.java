@@ -1,0 +1,206 @@
+package io.tablelog.core.index;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.part.PartStore;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the files of a source that a predicate may match. Every strategy ends in {@link
+ * BoundPredicate#mayMatch}, so an addition and its removal are always selected together.
+ */
+final class FileSelector {
+  private static final int MAX_INDEXED_RANGE_COUNT = 256;
+
+  /** The ranges of a statistics column that a {@link BoundsIndex} can search. */
+  private record BoundsQuery(int fieldId, boolean isFloatingPoint, List<ValueRange> ranges) {
+    boolean isTwoSided() {
+      return ranges.stream().allMatch(range -> range.lower() != null && range.upper() != null);
+    }
+  }
+
+  private final BoundPredicate predicate;
+  private final PartStore store;
+  private final boolean readsStatistics;
+  private final @Nullable BoundsQuery boundsQuery;
+
+  FileSelector(BoundPredicate predicate, List<Integer> partitionFieldIds, PartStore store) {
+    this.predicate = predicate;
+    this.store = store;
+    List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
+    fieldIds.removeAll(partitionFieldIds);
+    readsStatistics = !fieldIds.isEmpty();
+    boundsQuery = chooseBoundsQuery(predicate, fieldIds);
+  }
+
+  /** Returns the added and the removed files of {@code source} in {@code ranges} that may match. */
+  CompletableFuture<List<FileMerger.Input>> selectFiles(Source source, List<KeyRange> ranges) {
+    return source
+        .loadFiles(store)
+        .thenCompose(
+            part ->
+                selectSide(source, part.added(), false, ranges)
+                    .thenCombine(
+                        selectSide(source, part.removed(), true, ranges),
+                        (added, removed) ->
+                            List.of(
+                                new FileMerger.Input(added, false),
+                                new FileMerger.Input(removed, true))));
+  }
+
+  private CompletableFuture<List<FileList>> selectSide(
+      Source source, SortedFiles files, boolean isRemoval, List<KeyRange> ranges) {
+    List<Span> spans = findSpans(files, ranges);
+    int fileCount = 0;
+    for (Span span : spans) {
+      fileCount += span.to() - span.from();
+    }
+    if (fileCount == 0) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    BoundsQuery query = boundsQuery;
+    if (query != null && source instanceof StoredPart part) {
+      PartStore.Variant<BoundsIndex> variant =
+          nameBoundsIndex(query, isRemoval != part.isNegated());
+      // Building costs a few evaluations per file, which a narrow scan would not recover.
+      if (fileCount >= files.size() / 8
+          || (fileCount > 256 && store.findCached(part.getReference(), variant) != null)) {
+        return store
+            .derive(
+                part.getReference(),
+                variant,
+                () ->
+                    Work.computeValue(
+                        store,
+                        files.size() > Work.MAX_INLINE_FILE_COUNT,
+                        () -> new BoundsIndex(files, query.fieldId(), query.isFloatingPoint())))
+            .thenCompose(
+                index -> filterCandidates(files, spans, index.findCandidates(query.ranges())));
+      }
+    }
+    if (readsStatistics) {
+      BitSet candidates = new BitSet();
+      spans.forEach(span -> candidates.set(span.from(), span.to()));
+      return filterCandidates(files, spans, candidates);
+    }
+    return Work.computeValue(
+        store, fileCount > 4 * Work.MAX_INLINE_FILE_COUNT, () -> filterPartitions(files, spans));
+  }
+
+  /** The file indexes in {@code [from, to)}. */
+  private record Span(int from, int to) {}
+
+  private static List<Span> findSpans(SortedFiles files, List<KeyRange> ranges) {
+    List<Span> spans = new ArrayList<>(1);
+    for (int next = 0; next < ranges.size(); ) {
+      int from = files.findIndex(ranges.get(next).start());
+      if (from == files.size()) {
+        break;
+      }
+      int to = files.findIndex(ranges.get(next).end());
+      spans.add(new Span(from, to));
+      if (to == files.size()) {
+        break;
+      }
+      next =
+          Search.findNext(
+              next + 1, ranges.size(), i -> files.get(to).compareToKey(ranges.get(i).end()) < 0);
+    }
+    return spans;
+  }
+
+  /** Evaluates the predicate once per partition. */
+  private List<FileList> filterPartitions(SortedFiles files, List<Span> spans) {
+    SliceCollector slices = new SliceCollector(files);
+    for (Span span : spans) {
+      if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
+        slices.addFiles(span.from(), span.to());
+        continue;
+      }
+      for (int from = span.from(); from < span.to(); ) {
+        Partition partition = files.get(from).getPartition();
+        int to = Search.findNext(from + 1, span.to(), i -> !files.get(i).isInPartition(partition));
+        if (predicate.mayMatch(files.get(from))) {
+          slices.addFiles(from, to);
+        }
+        from = to;
+      }
+    }
+    return slices.finishSlices();
+  }
+
+  /** Evaluates the predicate for each candidate in {@code spans}. */
+  private CompletableFuture<List<FileList>> filterCandidates(
+      SortedFiles files, List<Span> spans, BitSet candidates) {
+    return Work.computeValue(
+        store,
+        candidates.cardinality() > Work.MAX_INLINE_FILE_COUNT,
+        () -> {
+          SliceCollector slices = new SliceCollector(files);
+          for (Span span : spans) {
+            for (int index = candidates.nextSetBit(span.from());
+                index >= 0 && index < span.to();
+                index = candidates.nextSetBit(index + 1)) {
+              if (predicate.mayMatch(files.get(index))) {
+                slices.addFiles(index, index + 1);
+              }
+            }
+          }
+          return slices.finishSlices();
+        });
+  }
+
+  private static PartStore.Variant<BoundsIndex> nameBoundsIndex(
+      BoundsQuery query, boolean isRemoval) {
+    return new PartStore.Variant<>(
+        (isRemoval ? "removed-" : "added-")
+            + (query.isFloatingPoint() ? "float-" : "")
+            + query.fieldId(),
+        BoundsIndex.class);
+  }
+
+  private static @Nullable BoundsQuery chooseBoundsQuery(
+      BoundPredicate predicate, List<Integer> fieldIds) {
+    BoundsQuery best = null;
+    for (int fieldId : fieldIds) {
+      List<ValueRange> ranges = ValueRange.extractRanges(predicate, fieldId);
+      if (ranges.size() <= MAX_INDEXED_RANGE_COUNT && !ranges.contains(ValueRange.ALL)) {
+        best = new BoundsQuery(fieldId, ValueRange.isFloatingPoint(predicate, fieldId), ranges);
+        if (best.isTwoSided()) {
+          break;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Joins adjacent index ranges into slices. */
+  private static final class SliceCollector {
+    private final SortedFiles files;
+    private final List<FileList> slices = new ArrayList<>();
+    private int pendingFrom;
+    private int pendingTo;
+
+    SliceCollector(SortedFiles files) {
+      this.files = files;
+    }
+
+    void addFiles(int from, int to) {
+      if (from != pendingTo) {
+        files.collectSlices(pendingFrom, pendingTo, slices);
+        pendingFrom = from;
+      }
+      pendingTo = to;
+    }
+
+    List<FileList> finishSlices() {
+      files.collectSlices(pendingFrom, pendingTo, slices);
+      return slices;
+    }
+  }
+}

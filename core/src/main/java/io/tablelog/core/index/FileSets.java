@@ -1,0 +1,211 @@
+package io.tablelog.core.index;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Writes and reads the files that one entry adds or removes. A small set is inline. A large one is
+ * staged in sorted parts whose references let a reader skip them.
+ */
+public final class FileSets {
+  private static final int INLINE_SETS_PER_PART = 16;
+  private static final int LOAD_CONCURRENCY = 32;
+
+  private FileSets() {}
+
+  /** Returns an inline set of any size. */
+  public static FileSet createInline(FileList files) {
+    return computeTotals(List.of(files)).setInlineFiles(files.toBytes()).build();
+  }
+
+  /** Returns an inline set if {@code files} take at most 128 KiB, and otherwise stages them. */
+  public static CompletableFuture<FileSet> stage(List<DataFile> files, PartWriter writer) {
+    PartStore store = writer.getStore();
+    int partByteCount = store.getCache().getPartByteCount();
+    return Work.runTask(
+        store,
+        files.size() > Work.MAX_INLINE_FILE_COUNT,
+        () -> {
+          FileMerger.Input sorted = PartBuilder.sortFiles(files, false);
+          if (sorted.getEncodedByteCount() <= partByteCount / INLINE_SETS_PER_PART) {
+            return CompletableFuture.completedFuture(createInline(FileList.of(files)));
+          }
+          List<FilePart> parts = PartBuilder.mergeInputs(List.of(sorted), partByteCount);
+          CompletableFuture<List<PartReference>> written = PartCodec.writeParts(parts, 0, writer);
+          FileSet.Builder totals = computeTotals(sorted.slices());
+          return written.thenApply(references -> totals.addAllParts(references).build());
+        });
+  }
+
+  /**
+   * Returns the files of a verified set: all inline files, and those of the parts that {@code
+   * partFilter} accepts.
+   */
+  public static CompletableFuture<List<FileList>> load(
+      FileSet set, PartStore store, Predicate<PartReference> partFilter) {
+    if (set.getPartsCount() == 0) {
+      return CompletableFuture.completedFuture(
+          set.getInlineFiles().isEmpty()
+              ? List.of()
+              : List.of(FileList.wrapTrusted(set.getInlineFiles().toByteArray())));
+    }
+    return Futures.mapConcurrently(
+            set.getPartsList().stream().filter(partFilter).toList(),
+            LOAD_CONCURRENCY,
+            part -> PartCodec.loadPart(part, store))
+        .thenApply(FileSets::listBlocks);
+  }
+
+  /**
+   * Returns all files of an untrusted set. Fails with {@link IllegalArgumentException} unless the
+   * encodings, totals, order and summaries are true and the paths are distinct.
+   */
+  public static CompletableFuture<List<FileList>> loadVerified(FileSet set, PartStore store) {
+    if (set.getPartsCount() == 0) {
+      return Work.computeValue(
+          store,
+          set.getInlineFiles().size() > 256 << 10,
+          () -> {
+            FileList files = FileList.fromBytes(set.getInlineFiles());
+            return checkFiles(set, files.isEmpty() ? List.of() : List.of(files));
+          });
+    }
+    return Futures.call(
+        () -> {
+          checkArgument(set.getInlineFiles().isEmpty(), "File set is both inline and staged");
+          return Futures.mapConcurrently(
+                  set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
+              .thenCompose(
+                  parts ->
+                      Work.computeValue(
+                          store, true, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
+        });
+  }
+
+  /** Returns false only if {@code predicate} may match none of the files in {@code part}. */
+  public static boolean mayMatch(PartReference part, BoundPredicate predicate) {
+    return new StoredPart(part, false).mayMatch(predicate);
+  }
+
+  /** Returns false only if {@code part} has no file in the partitions {@code [first, last]}. */
+  public static boolean mayContainPartitions(PartReference part, Partition first, Partition last) {
+    return new StoredPart(part, false)
+        .getRange()
+        .overlaps(PartitionRanges.coverPartitions(first, last));
+  }
+
+  private static CompletableFuture<FilePart> loadVerifiedPart(
+      PartReference reference, PartStore store) {
+    checkArgument(
+        reference.getByteCount() > 0 && reference.getByteCount() <= PartCodec.MAX_BYTE_COUNT,
+        "Part %s has byteCount=%s, expected 1 to %s",
+        reference.getKey(),
+        reference.getByteCount(),
+        PartCodec.MAX_BYTE_COUNT);
+    return PartCodec.loadPart(reference, store)
+        .thenCompose(part -> Work.computeValue(store, true, () -> checkPart(reference, part)));
+  }
+
+  private static FilePart checkPart(PartReference reference, FilePart part) {
+    checkArgument(part.removed().size() == 0, "Staged part %s has removals", reference.getKey());
+    part.added().getBlocks().forEach(FileList::checkEncoding);
+    checkArgument(
+        PartCodec.summarizePart(part, 0).equals(reference.getFiles()),
+        "The summary of staged part %s differs from its files",
+        reference.getKey());
+    return part;
+  }
+
+  private static List<FileList> checkOrder(List<FileList> lists) {
+    DataFile previous = null;
+    for (FileList list : lists) {
+      for (DataFile file : list) {
+        checkArgument(
+            previous == null || previous.compareTo(file) < 0,
+            "Staged file is repeated or out of order: %s",
+            file);
+        previous = file;
+      }
+    }
+    return lists;
+  }
+
+  private static List<FileList> checkFiles(FileSet set, List<FileList> lists) {
+    FileSet.Builder totals = computeTotals(lists);
+    checkArgument(
+        totals.getFileCount() == set.getFileCount()
+            && totals.getRowCount() == set.getRowCount()
+            && totals.getByteCount() == set.getByteCount()
+            && totals.getDigest() == set.getDigest(),
+        "The counts or the digest of a file set with fileCount=%s differ from its %s files",
+        set.getFileCount(),
+        totals.getFileCount());
+    checkDistinctPaths(lists, Math.toIntExact(totals.getFileCount()));
+    return lists;
+  }
+
+  private static void checkDistinctPaths(List<FileList> lists, int fileCount) {
+    long[] hashes = new long[fileCount];
+    int count = 0;
+    for (FileList list : lists) {
+      for (DataFile file : list) {
+        hashes[count++] = file.computePathHash();
+      }
+    }
+    Arrays.sort(hashes);
+    for (int index = 1; index < fileCount; index++) {
+      if (hashes[index] == hashes[index - 1]) {
+        // Paths are decoded only when two hashes are equal.
+        Set<String> paths = new HashSet<>();
+        lists.stream()
+            .flatMap(List::stream)
+            .map(DataFile::getPath)
+            .forEach(path -> checkArgument(paths.add(path), "path=%s is listed twice", path));
+        return;
+      }
+    }
+  }
+
+  private static FileSet.Builder computeTotals(List<FileList> lists) {
+    long fileCount = 0;
+    long rowCount = 0;
+    long byteCount = 0;
+    long digest = 0;
+    for (FileList list : lists) {
+      fileCount += list.size();
+      digest += list.getDigest();
+      for (DataFile file : list) {
+        rowCount += file.getRowCount();
+        byteCount += file.getByteCount();
+        checkArgument(rowCount >= 0 && byteCount >= 0, "The totals of a file set exceed 63 bits");
+      }
+    }
+    return FileSet.newBuilder()
+        .setFileCount(fileCount)
+        .setRowCount(rowCount)
+        .setByteCount(byteCount)
+        .setDigest(digest);
+  }
+
+  private static List<FileList> listBlocks(List<FilePart> parts) {
+    List<FileList> blocks = new ArrayList<>();
+    parts.forEach(part -> blocks.addAll(part.added().getBlocks()));
+    return blocks;
+  }
+}

@@ -1,0 +1,81 @@
+package io.tablelog.core.index;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.format.FileIndexManifest;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes the parts of one checkpoint and builds its manifest. */
+final class IndexWriter {
+  private static final int JOB_CONCURRENCY = 2;
+
+  private final Sources sources;
+  private final long version;
+  private final PartWriter writer;
+  private final PartStore store;
+  private final List<PartReference> parts = new ArrayList<>();
+  private byte[] rewritePosition = KeyRange.ALL.start();
+
+  IndexWriter(Sources sources, long version, PartWriter writer) {
+    this.sources = sources;
+    this.version = version;
+    this.writer = writer;
+    this.store = writer.getStore();
+  }
+
+  /** Writes the tail, and reuses the parts that {@link MergePlanner} does not merge. */
+  CompletableFuture<FileIndexManifest> writeIncrement(long credit) {
+    MergePlanner.Plan plan = MergePlanner.planMerges(sources, credit, store);
+    plan.keptParts().forEach(part -> parts.add(part.getReference()));
+    return Futures.mapConcurrently(plan.jobs(), JOB_CONCURRENCY, job -> job.writeOutput(writer))
+        .thenApply(
+            outputs -> {
+              outputs.forEach(parts::addAll);
+              return buildManifest(plan.credit());
+            });
+  }
+
+  /** Writes all live files as one sorted run that reuses no part. */
+  CompletableFuture<FileIndexManifest> rewriteAll() {
+    long byteCount =
+        MergeJob.sumByteCounts(sources.listStoredParts())
+            + MergeJob.sumByteCounts(sources.tail().getSegments());
+    int tier = MergePlanner.computeTier(byteCount, store);
+    return Futures.loop(() -> rewriteNextPage(tier)).thenApply(unused -> buildManifest(0));
+  }
+
+  private CompletableFuture<Boolean> rewriteNextPage(int tier) {
+    int pageByteCount = (int) (Sources.computeWorkingByteCount(store) / 4);
+    return new PageScan(sources, store, BoundPredicate.ALWAYS_TRUE, rewritePosition, pageByteCount)
+        .readPage()
+        .thenCompose(page -> Work.runInBackground(store, () -> writePage(page, tier)));
+  }
+
+  private CompletableFuture<Boolean> writePage(FilePage page, int tier) {
+    rewritePosition = page.resumeToken().toByteArray();
+    FileMerger.Input files =
+        new FileMerger.Input(page.files().isEmpty() ? List.of() : List.of(page.files()), false);
+    List<FilePart> run =
+        PartBuilder.mergeInputs(List.of(files), store.getCache().getPartByteCount());
+    return MergeJob.writeRun(run, tier, writer)
+        .thenApply(
+            written -> {
+              parts.addAll(written);
+              return !page.resumeToken().isEmpty();
+            });
+  }
+
+  private FileIndexManifest buildManifest(long credit) {
+    return FileIndexManifest.newBuilder()
+        .setVersion(version)
+        .setDigest(FileIndex.sumDigests(parts))
+        .addAllParts(parts)
+        .setMergeCredit(credit)
+        .build();
+  }
+}

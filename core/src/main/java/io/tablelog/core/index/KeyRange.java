@@ -1,0 +1,35 @@
+package io.tablelog.core.index;
+
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+
+/** The file encodings in {@code [start, end)}, in unsigned lexicographic order. */
+record KeyRange(byte[] start, byte[] end) {
+  // Above whatever follows a partition value or a path: no varint there has this many 0xFF bytes.
+  private static final byte[] MAX_SUFFIX = {-1, -1, -1, -1, -1, -1};
+
+  static final KeyRange ALL = new KeyRange(new byte[0], MAX_SUFFIX);
+
+  /** Returns the range from {@code first} through all keys that start with {@code last}. */
+  static KeyRange coverPrefixes(byte[] first, byte[] last) {
+    return new KeyRange(first, Bytes.concat(last, MAX_SUFFIX));
+  }
+
+  static boolean isBefore(byte[] left, byte[] right) {
+    return Arrays.compareUnsigned(left, right) < 0;
+  }
+
+  boolean isEmpty() {
+    return !isBefore(start, end);
+  }
+
+  boolean overlaps(KeyRange other) {
+    return isBefore(start, other.end) && isBefore(other.start, end);
+  }
+
+  KeyRange intersect(KeyRange other) {
+    return new KeyRange(
+        isBefore(start, other.start) ? other.start : start,
+        isBefore(end, other.end) ? end : other.end);
+  }
+}

@@ -1,0 +1,184 @@
+package io.tablelog.core.index;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Produces one page of a scan. It advances through the key space in windows that double in size
+ * until the page is full, so it selects little more than it returns, and holds a bounded number of
+ * parts however large the table is.
+ */
+final class PageScan {
+  private static final int FIRST_WINDOW_PART_COUNT = 4;
+  private static final int MAX_WINDOW_PART_COUNT = 512;
+  private static final int MAX_INLINE_PART_COUNT = 64;
+  private static final int MAX_INLINE_MERGE_BYTE_COUNT = 1 << 20;
+
+  private final Sources sources;
+  private final PartStore store;
+  private final BoundPredicate predicate;
+  private final FileSelector selector;
+  private final List<KeyRange> ranges;
+  private final int maxByteCount;
+  private final List<FileList> slices = new ArrayList<>();
+  private final List<FileList> windowFiles = new ArrayList<>();
+  private final List<StoredPart> openParts = new ArrayList<>();
+
+  // The parts that no window has reached, in start order.
+  private List<StoredPart> pendingParts;
+  private byte[] position;
+  private int windowPartCount;
+  private int byteCount;
+  private ByteString resumeToken = ByteString.EMPTY;
+
+  PageScan(
+      Sources sources, PartStore store, BoundPredicate predicate, byte[] start, int maxByteCount) {
+    this.sources = sources;
+    this.store = store;
+    this.predicate = predicate;
+    this.maxByteCount = maxByteCount;
+    position = start;
+    selector = new FileSelector(predicate, sources.partitionFieldIds(), store);
+    ranges =
+        clipRanges(
+            PartitionRanges.computeRanges(predicate, sources.partitionFieldIds()),
+            new KeyRange(start, KeyRange.ALL.end()));
+    pendingParts = sources.findOverlapping(ranges);
+  }
+
+  CompletableFuture<FilePage> readPage() {
+    boolean isLong = pendingParts.size() > MAX_INLINE_PART_COUNT;
+    // A short scan is one window, so that all its parts load in one round of requests.
+    windowPartCount = isLong ? FIRST_WINDOW_PART_COUNT : MAX_INLINE_PART_COUNT;
+    return Work.runTask(
+            store,
+            isLong,
+            () -> {
+              pendingParts.removeIf(part -> !part.mayMatch(predicate));
+              pendingParts.sort(StoredPart.START_ORDER);
+              return readWindows(isLong);
+            })
+        .thenApply(unused -> buildPage());
+  }
+
+  private CompletableFuture<Void> readWindows(boolean isLong) {
+    return readWindow()
+        .thenCompose(
+            continues ->
+                continues
+                    ? Futures.loop(() -> Work.runTask(store, isLong, this::readWindow))
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  /** Adds the next window's files to the page, and yields whether to continue. */
+  private CompletableFuture<Boolean> readWindow() {
+    int partCount = countWindowParts();
+    byte[] end =
+        partCount < pendingParts.size()
+            ? pendingParts.get(partCount).getRange().start()
+            : KeyRange.ALL.end();
+    openParts.addAll(pendingParts.subList(0, partCount));
+    pendingParts = pendingParts.subList(partCount, pendingParts.size());
+    List<KeyRange> windowRanges = clipRanges(ranges, new KeyRange(position, end));
+    List<CompletableFuture<List<FileMerger.Input>>> selections = new ArrayList<>();
+    for (Source source : openParts) {
+      selections.add(selector.selectFiles(source, windowRanges));
+    }
+    for (Source source : sources.tail().getSegments()) {
+      selections.add(selector.selectFiles(source, windowRanges));
+    }
+    readAhead();
+    openParts.removeIf(part -> !KeyRange.isBefore(end, part.getRange().end()));
+    position = end;
+    windowPartCount = Math.min(2 * windowPartCount, MAX_WINDOW_PART_COUNT);
+    return Futures.collect(selections).thenCompose(this::mergeSelections);
+  }
+
+  private int countWindowParts() {
+    long downloadBudget = Sources.computeWorkingByteCount(store);
+    int count = 0;
+    int optionalCount = 0;
+    for (; count < pendingParts.size(); count++) {
+      StoredPart part = pendingParts.get(count);
+      if (KeyRange.isBefore(position, part.getRange().start())
+          && (optionalCount++ >= windowPartCount || downloadBudget <= 0)) {
+        break;
+      }
+      downloadBudget -= part.isResident(store) ? 0 : part.getByteCount();
+    }
+    return count;
+  }
+
+  /** Starts to load the parts of later windows and pages. Their readers report any failure. */
+  private void readAhead() {
+    long budget = Sources.computeWorkingByteCount(store) / 2;
+    for (int index = 0; index < pendingParts.size() && budget > 0; index++) {
+      budget -= pendingParts.get(index).getByteCount();
+      var unused = pendingParts.get(index).loadFiles(store);
+    }
+  }
+
+  private CompletableFuture<Boolean> mergeSelections(List<List<FileMerger.Input>> selections) {
+    List<FileMerger.Input> inputs = new ArrayList<>();
+    selections.forEach(inputs::addAll);
+    long inputByteCount = 0;
+    for (FileMerger.Input input : inputs) {
+      inputByteCount += input.getEncodedByteCount();
+    }
+    return Work.computeValue(
+        store,
+        inputByteCount > MAX_INLINE_MERGE_BYTE_COUNT,
+        () -> {
+          boolean hasCapacity = FileMerger.mergeInputs(inputs, this::addFiles);
+          // Slices would keep the blocks of evicted parts reachable until the page is complete.
+          windowFiles.add(concatFiles(slices));
+          slices.clear();
+          return hasCapacity && !pendingParts.isEmpty();
+        });
+  }
+
+  private boolean addFiles(FileList files, boolean isRemoval) {
+    checkState(!isRemoval, "The index removes a file that it does not add: %s", files.get(0));
+    int count = Math.max(files.countFilesWithin(maxByteCount - byteCount), byteCount == 0 ? 1 : 0);
+    FileList accepted = count == files.size() ? files : files.subList(0, count);
+    slices.add(accepted);
+    byteCount += accepted.getEncodedByteCount();
+    if (count < files.size()) {
+      resumeToken = ByteString.copyFrom(files.get(count).toBytes());
+    }
+    return resumeToken.isEmpty();
+  }
+
+  private FilePage buildPage() {
+    return new FilePage(
+        windowFiles.size() == 1 ? windowFiles.get(0) : concatFiles(windowFiles), resumeToken);
+  }
+
+  private static FileList concatFiles(List<FileList> lists) {
+    int totalByteCount = 0;
+    for (FileList list : lists) {
+      totalByteCount += list.getEncodedByteCount();
+    }
+    FileList.Builder files = new FileList.Builder(totalByteCount);
+    lists.forEach(files::addAll);
+    return files.build();
+  }
+
+  private static List<KeyRange> clipRanges(List<KeyRange> ranges, KeyRange window) {
+    List<KeyRange> clipped = new ArrayList<>(1);
+    for (KeyRange range : ranges) {
+      if (range.overlaps(window)) {
+        clipped.add(range.intersect(window));
+      }
+    }
+    return clipped;
+  }
+}

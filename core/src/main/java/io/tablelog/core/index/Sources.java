@@ -1,0 +1,42 @@
+package io.tablelog.core.index;
+
+import io.tablelog.core.part.PartStore;
+import java.util.List;
+
+/**
+ * All terms whose sum is the set of live files.
+ *
+ * @param partitionFieldIds the same for all files; empty while there are none
+ */
+record Sources(PartSet checkpointParts, Tail tail, List<Integer> partitionFieldIds) {
+  static final Sources EMPTY = new Sources(PartSet.EMPTY, Tail.EMPTY, List.of());
+
+  private static final int MIN_WORKING_PART_COUNT = 8;
+  private static final int MAX_WORKING_PART_COUNT = 64;
+
+  /** Returns the uncompressed size of the parts that one scan or one merge may hold at a time. */
+  static long computeWorkingByteCount(PartStore store) {
+    long partByteCount = store.getCache().getPartByteCount();
+    return Math.max(
+        MIN_WORKING_PART_COUNT * partByteCount,
+        Math.min(store.getCache().getMaxByteCount() / 8, MAX_WORKING_PART_COUNT * partByteCount));
+  }
+
+  /** Returns a new list of the stored parts that overlap the sorted, disjoint {@code ranges}. */
+  List<StoredPart> findOverlapping(List<KeyRange> ranges) {
+    List<StoredPart> parts = checkpointParts.findOverlapping(ranges);
+    parts.addAll(tail.getStagedParts().findOverlapping(ranges));
+    return parts;
+  }
+
+  /** Returns a new list of all stored parts. */
+  List<StoredPart> listStoredParts() {
+    return findOverlapping(List.of(KeyRange.ALL));
+  }
+
+  boolean isEmpty() {
+    return checkpointParts.getParts().isEmpty()
+        && tail.getSegments().isEmpty()
+        && tail.getStagedParts().getParts().isEmpty();
+  }
+}

@@ -1,0 +1,77 @@
+package io.tablelog.core.index;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.part.PartStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The inline files of consecutive entries. They are sorted when first read, not when applied. */
+final class TailSegment implements Source {
+  /** The encoded, inline files of one entry. */
+  record Change(long version, ByteString added, ByteString removed) {
+    int getByteCount() {
+      return added.size() + removed.size();
+    }
+  }
+
+  private static final int MAX_INLINE_SORT_BYTE_COUNT = 256 << 10;
+
+  private final List<Change> changes;
+  private final long byteCount;
+  private final AtomicReference<CompletableFuture<FilePart>> files = new AtomicReference<>();
+
+  /** Wraps {@code changes}, which are in version order and not empty. */
+  TailSegment(List<Change> changes) {
+    this.changes = changes;
+    long total = 0;
+    for (Change change : changes) {
+      total += change.getByteCount();
+    }
+    byteCount = total;
+  }
+
+  List<Change> getChanges() {
+    return changes;
+  }
+
+  @Override
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  @Override
+  public CompletableFuture<FilePart> loadFiles(PartStore store) {
+    CompletableFuture<FilePart> current = files.get();
+    if (current != null) {
+      return current;
+    }
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<FilePart> created =
+        start.thenCompose(
+            unused ->
+                Work.computeValue(
+                    store, byteCount > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
+    if (!files.compareAndSet(null, created)) {
+      return loadFiles(store);
+    }
+    start.complete(null);
+    return created;
+  }
+
+  private FilePart sortChanges(PartStore store) {
+    List<DataFile> added = new ArrayList<>();
+    List<DataFile> removed = new ArrayList<>();
+    for (Change change : changes) {
+      added.addAll(FileList.wrapTrusted(change.added().toByteArray()));
+      removed.addAll(FileList.wrapTrusted(change.removed().toByteArray()));
+    }
+    List<FileMerger.Input> inputs =
+        List.of(PartBuilder.sortFiles(added, false), PartBuilder.sortFiles(removed, true));
+    return PartBuilder.mergeInputs(inputs, store.getCache().getPartByteCount()).stream()
+        .reduce(FilePart.EMPTY, FilePart::concat);
+  }
+}

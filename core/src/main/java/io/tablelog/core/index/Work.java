@@ -1,0 +1,31 @@
+package io.tablelog.core.index;
+
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Keeps long computations off the calling thread, which may be the commit loop's. */
+final class Work {
+  /** The number of files that can be sorted or evaluated in about a millisecond. */
+  static final int MAX_INLINE_FILE_COUNT = 4096;
+
+  private Work() {}
+
+  /** Starts {@code task} on the background executor if {@code isLong}, and otherwise now. */
+  static <T> CompletableFuture<T> runTask(
+      PartStore store, boolean isLong, Supplier<CompletableFuture<T>> task) {
+    return isLong ? runInBackground(store, task) : Futures.call(task);
+  }
+
+  /** Like {@link #runTask}, for a synchronous computation. */
+  static <T> CompletableFuture<T> computeValue(PartStore store, boolean isLong, Supplier<T> task) {
+    return runTask(store, isLong, () -> CompletableFuture.completedFuture(task.get()));
+  }
+
+  static <T> CompletableFuture<T> runInBackground(
+      PartStore store, Supplier<CompletableFuture<T>> task) {
+    return CompletableFuture.completedFuture(task)
+        .thenComposeAsync(Supplier::get, store.getScheduler().getBackgroundExecutor());
+  }
+}

@@ -1,0 +1,141 @@
+package io.tablelog.core.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.FileIndexManifest;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.storage.ObjectInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the index with a plain set under random histories. */
+class FileIndexPropertyTest {
+  private Random random;
+  private RandomFiles generator;
+  private IndexFixture fixture;
+  private final NavigableSet<DataFile> liveFiles = new TreeSet<>();
+  private final List<DataFile> removedFiles = new ArrayList<>();
+  private FileIndex index;
+  // Has the same files as `index`, but never builds on a checkpoint.
+  private FileIndex replayedIndex;
+  private FileIndexManifest pendingManifest;
+  private long version;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("tablelog.index.seeds", 32));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void hasTheSameFilesAsASet(int seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    generator = new RandomFiles(random);
+    fixture =
+        new IndexFixture(random.nextInt(4) == 0 ? 50_000 : 64 << 20, 512 << random.nextInt(6));
+    index = FileIndex.createEmpty(fixture.store);
+    replayedIndex = index;
+    for (int step = 0; step < 300; step++) {
+      int action = random.nextInt(200);
+      if (action == 0) {
+        dropTable();
+      } else if (action < 40) {
+        advanceCheckpoint();
+      } else if (action < 60) {
+        checkFiles(List.of(index, replayedIndex));
+      } else {
+        commitChange();
+      }
+    }
+    checkFiles(List.of(index));
+  }
+
+  private void commitChange() {
+    int maxCount = random.nextInt(12) == 0 ? 200 : 4;
+    List<DataFile> added = new ArrayList<>(generator.drawFiles(random.nextInt(maxCount)));
+    while (!removedFiles.isEmpty() && random.nextBoolean()) {
+      added.add(removedFiles.remove(removedFiles.size() - 1));
+    }
+    List<DataFile> candidates = new ArrayList<>(liveFiles);
+    if (random.nextBoolean()) {
+      Collections.shuffle(candidates, random);
+    } else {
+      Collections.rotate(candidates, random.nextInt());
+    }
+    List<DataFile> removed =
+        candidates.subList(0, Math.min(candidates.size(), random.nextInt(maxCount)));
+    FileSet addedSet = fixture.stageFiles(added);
+    FileSet removedSet =
+        random.nextBoolean()
+            ? fixture.stageFiles(removed)
+            : FileSets.createInline(FileList.of(removed));
+    assertThat(
+            FileSets.loadVerified(addedSet, fixture.store).join().stream()
+                .flatMap(List::stream)
+                .sorted())
+        .isEqualTo(added.stream().sorted().toList());
+    version += 1 + random.nextInt(2);
+    index = index.apply(version, addedSet, removedSet);
+    replayedIndex = replayedIndex.apply(version, addedSet, removedSet);
+    removed.forEach(liveFiles::remove);
+    removedFiles.addAll(removed);
+    liveFiles.addAll(added);
+  }
+
+  private void dropTable() {
+    index = index.clear(++version);
+    replayedIndex = replayedIndex.clear(version);
+    liveFiles.clear();
+    removedFiles.clear();
+    generator.changePartitioning();
+  }
+
+  /** Publishes the previous checkpoint, which later commits have raced, or starts the next. */
+  private void advanceCheckpoint() {
+    if (pendingManifest != null) {
+      index.prefetch(pendingManifest).join();
+      index = index.rebase(pendingManifest);
+      pendingManifest = null;
+      return;
+    }
+    boolean rewritesAll = random.nextInt(20) == 0;
+    pendingManifest = fixture.writeCheckpoint(index, version, rewritesAll);
+    List<String> writtenKeys = fixture.listNewestUpload().stream().map(ObjectInfo::key).toList();
+    List<String> partKeys = FileIndex.listPartKeys(pendingManifest);
+    assertThat(partKeys).doesNotHaveDuplicates().containsAll(writtenKeys);
+    if (rewritesAll) {
+      assertThat(partKeys).hasSameSizeAs(writtenKeys);
+    }
+    assertThat(pendingManifest.getDigest()).isEqualTo(FileList.of(liveFiles).getDigest());
+    checkFiles(List.of(FileIndex.open(fixture.createStore(1 << 20), pendingManifest), index));
+  }
+
+  private void checkFiles(List<FileIndex> indexes) {
+    for (int query = 0; query < 6; query++) {
+      BoundPredicate predicate =
+          query == 0 ? BoundPredicate.ALWAYS_TRUE : generator.drawPredicate(2);
+      assertThat(IndexFixture.scanFiles(indexes, predicate, 2000 << random.nextInt(10)))
+          .as("files of %s", predicate)
+          .isEqualTo(liveFiles.stream().filter(predicate::mayMatch).toList());
+    }
+    List<DataFile> files = new ArrayList<>(generator.drawFiles(3));
+    files.addAll(removedFiles);
+    files.addAll(liveFiles);
+    liveFiles.stream()
+        .limit(3)
+        .forEach(file -> files.add(file.toBuilder().setByteCount(5000).build()));
+    Collections.shuffle(files, random);
+    List<DataFile> sample = files.subList(0, random.nextInt(files.size()));
+    assertThat(indexes.get(0).findMissing(sample).join())
+        .isEqualTo(sample.stream().filter(file -> !liveFiles.contains(file)).sorted().toList());
+  }
+}
