@@ -25,6 +25,7 @@
     <module>core</module>
     <module>protocol</module>
     <module>client</module>
+    <module>jobs</module>
     <module>data</module>
     <module>server</module>
     <module>spark</module>
@@ -129,6 +130,11 @@
       </dependency>
       <dependency>
         <groupId>org.apache.parquet</groupId>
+        <artifactId>parquet-format-structures</artifactId>
+        <version>1.18.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-hadoop</artifactId>
         <version>1.18.2</version>
       </dependency>
@@ -175,6 +181,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-jobs</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

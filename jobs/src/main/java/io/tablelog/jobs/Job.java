@@ -1,0 +1,70 @@
+package io.tablelog.jobs;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.Table;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a table that does its work when it is committed, and then appears atomically. */
+public abstract class Job {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  protected final Table table;
+
+  protected Job(Table table) {
+    this.table = table;
+  }
+
+  /**
+   * Runs the job exactly once. If {@code batch} is committed already, this reads no input and
+   * returns the original version.
+   *
+   * @throws IllegalArgumentException if the input is invalid; nothing is committed
+   * @throws io.tablelog.client.CommitRefusedException if the commit did not happen
+   * @throws io.tablelog.client.CommitOutcomeUnknownException if it may have happened: run the job
+   *     again with the same {@code batch}
+   */
+  public final JobResult commit(BatchId batch) {
+    Optional<CommittedBatch> original = table.findBatch(batch);
+    if (original.isEmpty()) {
+      return runWithRetries(batch);
+    }
+    // An empty commit of a committed batch changes nothing, and applies the source id rule.
+    Committed committed =
+        original.get().batch().equals(batch)
+            ? new Committed(original.get().version(), true)
+            : table.commitFiles(List.of(), batch);
+    return JobResult.create(committed, List.of(), List.of(), 0);
+  }
+
+  /** Runs the job like {@link #commit}, but a rerun applies the change a second time. */
+  public final JobResult commitWithoutBatchId() {
+    return runWithRetries(null);
+  }
+
+  private JobResult runWithRetries(@Nullable BatchId batch) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return runAttempt(batch);
+      } catch (LeaseClosedException | SchemaChangedException | CommitConflictException e) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || (e instanceof CommitConflictException && redoesConflicts())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */
+  protected boolean redoesConflicts() {
+    return false;
+  }
+
+  /** Does all the work under a new lease and the newest schema, and commits it. */
+  protected abstract JobResult runAttempt(@Nullable BatchId batch);
+}

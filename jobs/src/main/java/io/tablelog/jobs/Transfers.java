@@ -1,0 +1,36 @@
+package io.tablelog.jobs;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+
+/** Runs storage requests concurrently on behalf of a blocking job. */
+public final class Transfers {
+  private Transfers() {}
+
+  /** Returns the results in the order of {@code inputs}, or throws the first failure. */
+  public static <I, O> List<O> runConcurrently(
+      List<I> inputs, int concurrency, Function<I, CompletableFuture<O>> operation) {
+    return awaitResult(Futures.mapConcurrently(inputs, concurrency, operation));
+  }
+
+  /** Waits for {@code future}. An interrupt throws {@link CancellationException}. */
+  public static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(Futures.unwrap(requireNonNull(e.getCause())));
+      throw new TablelogException("A storage request failed: " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("Interrupted while waiting for storage");
+    }
+  }
+}

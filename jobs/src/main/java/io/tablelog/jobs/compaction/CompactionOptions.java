@@ -1,0 +1,48 @@
+package io.tablelog.jobs.compaction;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * What a compaction rewrites.
+ *
+ * @param filter selects the files that may match
+ * @param targetByteCount the approximate size of an output file
+ * @param sortColumns the order of rows in the output, or empty for none
+ * @param rewriteAll whether to rewrite files of any size, for example to sort them
+ */
+public record CompactionOptions(
+    Predicate filter, long targetByteCount, List<String> sortColumns, boolean rewriteAll)
+    implements Serializable {
+  public static final long DEFAULT_TARGET_BYTE_COUNT = 128L << 20;
+  public static final CompactionOptions DEFAULT =
+      new CompactionOptions(Predicates.alwaysTrue(), DEFAULT_TARGET_BYTE_COUNT, List.of(), false);
+
+  public CompactionOptions {
+    checkArgument(
+        targetByteCount > 0 && targetByteCount <= 1L << 40,
+        "targetByteCount=%s is not between 1 and 2^40",
+        targetByteCount);
+    sortColumns = List.copyOf(sortColumns);
+  }
+
+  public CompactionOptions withFilter(Predicate predicate) {
+    return new CompactionOptions(predicate, targetByteCount, sortColumns, rewriteAll);
+  }
+
+  public CompactionOptions withTargetByteCount(long byteCount) {
+    return new CompactionOptions(filter, byteCount, sortColumns, rewriteAll);
+  }
+
+  public CompactionOptions withSortColumns(List<String> columns) {
+    return new CompactionOptions(filter, targetByteCount, columns, rewriteAll);
+  }
+
+  public CompactionOptions withRewriteAll(boolean enabled) {
+    return new CompactionOptions(filter, targetByteCount, sortColumns, enabled);
+  }
+}

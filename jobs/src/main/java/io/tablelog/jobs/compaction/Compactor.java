@@ -1,0 +1,250 @@
+package io.tablelog.jobs.compaction;
+
+import com.google.common.base.Stopwatch;
+import io.tablelog.client.Change;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.TableWrite;
+import io.tablelog.client.Transaction;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.jobs.FileGroups;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.rewrite.FileRewrite;
+import io.tablelog.storage.StorageException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compacts one table in passes. The first pass examines every partition, and later passes only
+ * those that have changed or were deferred. Not thread-safe; any number may share a table.
+ */
+public final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+  private static final long MAX_COMMIT_BYTE_COUNT = 4L << 30;
+  private static final long MAX_COMMIT_FILE_COUNT = 10_000;
+
+  private final Table table;
+  private final GroupRewriter rewriter;
+  private final ProgressListener progress;
+  private final Set<Partition> deferredPartitions = new HashSet<>();
+  private CompactionOptions options;
+  private long examinedVersion = -1;
+
+  /** Copies rows, which a query engine does. */
+  @FunctionalInterface
+  public interface GroupRewriter {
+    /**
+     * Writes the rows of each group, unchanged, to new files of {@code write} without adding them.
+     */
+    List<FileRewrite> rewriteGroups(
+        TableWrite write, List<List<DataFile>> groups, CompactionOptions options);
+  }
+
+  public Compactor(
+      Table table, CompactionOptions options, GroupRewriter rewriter, ProgressListener progress) {
+    this.table = table;
+    this.options = options;
+    this.rewriter = rewriter;
+    this.progress = progress;
+  }
+
+  /** Runs one pass, as a series of commits of bounded size. */
+  public CompactionResult runPass() {
+    Snapshot snapshot = table.getSnapshot();
+    options.sortColumns().forEach(snapshot.getDefinition().getSchema()::getField);
+    Predicate predicate = Predicates.and(options.filter(), findChangedPartitions(snapshot));
+    List<List<DataFile>> groups =
+        CompactionPlanner.planGroups(snapshot.scanFiles(predicate), options);
+    Pass pass = new Pass(snapshot.getVersion());
+    int completedCount = 0;
+    for (List<List<DataFile>> batch :
+        FileGroups.splitByWeight(groups, Compactor::weighGroup, MAX_COMMIT_BYTE_COUNT)) {
+      progress.reportProgress("Compacting groups", completedCount, groups.size());
+      pass.compactGroups(batch);
+      completedCount += batch.size();
+    }
+    examinedVersion = snapshot.getVersion();
+    deferredPartitions.clear();
+    deferredPartitions.addAll(pass.deferred);
+    options = options.withRewriteAll(false);
+    return new CompactionResult(
+        pass.version,
+        pass.commitCount,
+        FileGroups.computeTotals(pass.added),
+        FileGroups.computeTotals(pass.removed),
+        pass.deferred.size());
+  }
+
+  /**
+   * Runs a pass every {@code interval} until the thread is interrupted. A pass that fails because
+   * of storage, a server or its lease is logged and repeated.
+   */
+  public void runContinuously(Duration interval, Consumer<CompactionResult> listener)
+      throws InterruptedException {
+    while (true) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      try {
+        listener.accept(runPass());
+      } catch (TableUnavailableException
+          | CommitOutcomeUnknownException
+          | LeaseClosedException
+          | VersionUnavailableException
+          | StorageException e) {
+        LOG.warn(
+            "Compaction of table {} failed and will be repeated: {}",
+            table.getName(),
+            e.getMessage());
+      } catch (RuntimeException e) {
+        if (!Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+      Thread.sleep(Math.max(0, interval.minus(stopwatch.elapsed()).toMillis()));
+    }
+  }
+
+  private Predicate findChangedPartitions(Snapshot snapshot) {
+    if (examinedVersion < 0) {
+      return Predicates.alwaysTrue();
+    }
+    Set<Partition> partitions = new HashSet<>(deferredPartitions);
+    for (Change change :
+        table.readChanges(examinedVersion, snapshot.getVersion(), Predicates.alwaysTrue())) {
+      change.addedFiles().forEach(file -> partitions.add(file.getPartition()));
+    }
+    return FileGroups.coverPartitions(snapshot.getDefinition(), partitions);
+  }
+
+  private static long weighGroup(List<DataFile> group) {
+    return Math.max(
+        FileGroups.sumByteCounts(group),
+        group.size() * (MAX_COMMIT_BYTE_COUNT / MAX_COMMIT_FILE_COUNT));
+  }
+
+  /** Ignores statistics: the combined bounds of files that do not match may match. */
+  private static boolean mayMatchPartition(BoundPredicate predicate, DataFile file) {
+    return predicate.mayMatch(
+        DataFile.builder().setPath(file.getPath()).setPartition(file.getPartition()).build());
+  }
+
+  /** The commits of one pass. */
+  private final class Pass {
+    private final List<DataFile> added = new ArrayList<>();
+    private final List<DataFile> removed = new ArrayList<>();
+    private final Set<Partition> deferred = new HashSet<>();
+    private long version;
+    private int commitCount;
+
+    Pass(long version) {
+      this.version = version;
+    }
+
+    void compactGroups(List<List<DataFile>> plannedGroups) {
+      List<List<DataFile>> undeclared = omitDeclared(plannedGroups, group -> group);
+      if (undeclared.isEmpty()) {
+        return;
+      }
+      try (Transaction transaction = table.beginTransaction()) {
+        transaction.setOperation("compact");
+        // Only files that are live at the transaction's version are protected from cleanup.
+        List<Partition> partitions =
+            undeclared.stream().map(group -> group.get(0).getPartition()).toList();
+        Set<DataFile> liveFiles =
+            new HashSet<>(
+                transaction.scanFilesForCompaction(
+                    FileGroups.coverPartitions(transaction.getDefinition(), partitions)));
+        List<List<DataFile>> groups =
+            omitGroups(undeclared, group -> group, file -> !liveFiles.contains(file));
+        if (!groups.isEmpty()) {
+          // A job that began during the rewrite would have to redo the inputs.
+          commitRewrites(
+              transaction,
+              omitDeclared(
+                  rewriter.rewriteGroups(transaction, groups, options), FileRewrite::inputs));
+        }
+      }
+    }
+
+    /** Commits the rewrites whose inputs no other job has removed. */
+    private void commitRewrites(Transaction transaction, List<FileRewrite> candidates) {
+      List<FileRewrite> rewrites = candidates;
+      while (!rewrites.isEmpty()) {
+        List<DataFile> inputs =
+            rewrites.stream().flatMap(rewrite -> rewrite.inputs().stream()).toList();
+        List<DataFile> outputs =
+            rewrites.stream().flatMap(rewrite -> rewrite.outputs().stream()).toList();
+        transaction.removeFiles(inputs);
+        transaction.addFiles(outputs);
+        try {
+          version = transaction.commitWithoutBatchId().version();
+          commitCount++;
+          removed.addAll(inputs);
+          added.addAll(outputs);
+          return;
+        } catch (CommitConflictException e) {
+          Schema schema = transaction.getDefinition().getSchema();
+          Set<DataFile> replaced = new HashSet<>();
+          transaction.advance().forEach(change -> replaced.addAll(change.removedFiles()));
+          boolean schemaChanged = !schema.equals(transaction.getDefinition().getSchema());
+          if (replaced.isEmpty() && !schemaChanged) {
+            throw e;
+          }
+          transaction.cancelRemovals(inputs);
+          transaction.cancelAdditions(outputs);
+          rewrites =
+              omitGroups(
+                  rewrites, FileRewrite::inputs, file -> schemaChanged || replaced.contains(file));
+        }
+      }
+    }
+
+    private <T> List<T> omitDeclared(List<T> groups, Function<T, List<DataFile>> getFiles) {
+      if (groups.isEmpty()) {
+        return groups;
+      }
+      // The holder of an overdue lease has probably died; if not, it redoes the compacted files.
+      Instant now = Instant.now();
+      BoundPredicate declared =
+          BoundPredicate.or(
+              table.getLeases().stream()
+                  .filter(lease -> lease.renewedAt().plus(lease.timeout()).isAfter(now))
+                  .flatMap(lease -> lease.declaredPredicate().stream())
+                  .toList());
+      return omitGroups(groups, getFiles, file -> mayMatchPartition(declared, file));
+    }
+
+    private <T> List<T> omitGroups(
+        List<T> groups,
+        Function<T, List<DataFile>> getFiles,
+        Function<DataFile, Boolean> isExcluded) {
+      List<T> kept = new ArrayList<>();
+      for (T group : groups) {
+        List<DataFile> files = getFiles.apply(group);
+        if (files.stream().anyMatch(isExcluded::apply)) {
+          deferred.add(files.get(0).getPartition());
+        } else {
+          kept.add(group);
+        }
+      }
+      return kept;
+    }
+  }
+}

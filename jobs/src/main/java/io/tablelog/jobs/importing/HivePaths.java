@@ -1,0 +1,95 @@
+package io.tablelog.jobs.importing;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
+import java.math.BigDecimal;
+import java.net.URLDecoder;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads partition values from directory names of the form {@code column=value}. */
+final class HivePaths {
+  private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
+
+  private HivePaths() {}
+
+  /** Returns whether Hive and Spark would read the object; they skip markers and checksums. */
+  static boolean isDataFile(String key) {
+    return !key.endsWith("_$folder$")
+        && Splitter.on('/')
+            .splitToStream(key)
+            .noneMatch(
+                name ->
+                    name.isEmpty()
+                        || name.startsWith(".")
+                        || (name.startsWith("_") && !name.contains("=")));
+  }
+
+  /** Returns the decoded text of each value by column name, in path order. */
+  static Map<String, String> parsePartitionTexts(String key) {
+    Map<String, String> texts = new LinkedHashMap<>();
+    List<String> names = Splitter.on('/').splitToList(key);
+    for (String directory : names.subList(0, names.size() - 1)) {
+      String[] parts = directory.split("=", 2);
+      if (parts.length == 2) {
+        String column = decodeText(parts[0]);
+        checkArgument(
+            texts.put(column, decodeText(parts[1])) == null,
+            "the path repeats column '%s'",
+            column);
+      }
+    }
+    return texts;
+  }
+
+  /** Decodes %XX. Unlike in a form, a plus sign or another percent sign stands for itself. */
+  private static String decodeText(String text) {
+    return URLDecoder.decode(
+        text.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25"), UTF_8);
+  }
+
+  static @Nullable Value parseValue(Field field, String text) {
+    Type type = field.type();
+    if (text.equals(NULL_TEXT) || (type != PrimitiveType.STRING && text.equals("NULL"))) {
+      return null;
+    }
+    try {
+      return Value.of(type, parseObject(type, text));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "directory value '%s' does not fit column %s".formatted(text, field), e);
+    }
+  }
+
+  private static Object parseObject(Type type, String text) {
+    if (type instanceof DecimalType || type == PrimitiveType.INT || type == PrimitiveType.BIGINT) {
+      return new BigDecimal(text);
+    }
+    if (type == PrimitiveType.BOOLEAN && text.matches("(?i)true|false")) {
+      return Boolean.valueOf(text);
+    }
+    return type == PrimitiveType.BINARY ? text.getBytes(UTF_8) : text;
+  }
+
+  /** Returns bigint or date if that type reproduces each of {@code texts}, and otherwise string. */
+  static Type inferType(Collection<String> texts) {
+    List<String> present = texts.stream().filter(text -> !text.equals(NULL_TEXT)).toList();
+    if (!present.isEmpty()
+        && present.stream().allMatch(text -> text.matches("0|-?[1-9][0-9]{0,17}"))) {
+      return PrimitiveType.BIGINT;
+    }
+    boolean dates =
+        present.stream().allMatch(text -> text.matches("[0-9]{4}-[01][0-9]-[0-3][0-9]"));
+    return !present.isEmpty() && dates ? PrimitiveType.DATE : PrimitiveType.STRING;
+  }
+}

@@ -1,0 +1,105 @@
+package io.tablelog.jobs.importing;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.Transfers;
+import io.tablelog.storage.ObjectInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the Parquet files below a directory to a table, in one commit, without copying them. An
+ * interrupted import resumes from a local journal, and reads only the footers that it lacks.
+ */
+public final class ImportJob extends Job {
+  private static final int FOOTER_CONCURRENCY = 256;
+
+  private final FileStores stores;
+  private final Supplier<ImportSource> sourceSupplier;
+  private final Path journalDirectory;
+  private final ProgressListener progress;
+
+  /** Creates a job that calls {@code sourceSupplier} only if its batch is not committed. */
+  public ImportJob(
+      Table table,
+      FileStores stores,
+      Supplier<ImportSource> sourceSupplier,
+      Path journalDirectory,
+      ProgressListener progress) {
+    super(table);
+    this.stores = stores;
+    this.sourceSupplier = sourceSupplier;
+    this.journalDirectory = journalDirectory;
+    this.progress = progress;
+  }
+
+  @Override
+  protected JobResult runAttempt(@Nullable BatchId batch) {
+    ImportSource source = sourceSupplier.get();
+    String name = ImportJournal.hashText(table.getLocation() + "\n" + source.directory());
+    Path journalPath = journalDirectory.resolve("tablelog-import-" + name);
+    try {
+      List<DataFile> files = inspectFiles(source, table.getSnapshot().getDefinition(), journalPath);
+      Committed committed =
+          batch == null
+              ? table.importFiles(source.directory(), files)
+              : table.importFiles(source.directory(), files, batch);
+      Files.deleteIfExists(journalPath);
+      return JobResult.create(committed, files, List.of(), 1);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot use the import journal " + journalPath + ": " + e, e);
+    }
+  }
+
+  private List<DataFile> inspectFiles(
+      ImportSource source, TableDefinition definition, Path journalPath) throws IOException {
+    AtomicLong completedCount = new AtomicLong();
+    try (ImportJournal journal = new ImportJournal(journalPath, definition, source.directory())) {
+      Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
+          object ->
+              source
+                  .readFooter(stores, object)
+                  .thenApply(
+                      footer -> {
+                        DataFile file =
+                            FileInspector.inspectFile(
+                                definition, source.directory(), object.key(), footer);
+                        journal.recordFile(object, file);
+                        progress.reportProgress(
+                            "Reading footers",
+                            completedCount.incrementAndGet(),
+                            source.files().size());
+                        return file;
+                      });
+      List<DataFile> files = new ArrayList<>();
+      List<ObjectInfo> remaining = new ArrayList<>();
+      source
+          .files()
+          .forEach(
+              object ->
+                  journal
+                      .findFile(object)
+                      .ifPresentOrElse(files::add, () -> remaining.add(object)));
+      completedCount.set(files.size());
+      files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
+      files.removeIf(file -> file.getRowCount() == 0);
+      return files;
+    }
+  }
+}

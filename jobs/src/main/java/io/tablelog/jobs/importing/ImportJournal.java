@@ -1,0 +1,74 @@
+package io.tablelog.jobs.importing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A local file with the descriptions that an unfinished import has computed. It only saves time: a
+ * line that is damaged, or is about another definition or another version of a file, is not used.
+ */
+final class ImportJournal implements AutoCloseable {
+  private final Path path;
+  private final String definitionHash;
+  private final Map<String, String> encodingsByKey = new HashMap<>();
+  private final Writer writer;
+
+  ImportJournal(Path path, TableDefinition definition, String directory) throws IOException {
+    this.path = path;
+    this.definitionHash =
+        hashText(
+            definition.toProto().toByteString().toString(StandardCharsets.ISO_8859_1) + directory);
+    Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
+    if (Files.exists(path)) {
+      try (Stream<String> lines = Files.lines(path, StandardCharsets.ISO_8859_1)) {
+        lines
+            .map(line -> line.split(" "))
+            .filter(parts -> parts.length == 3 && parts[2].equals(hashText(parts[0] + parts[1])))
+            .forEach(parts -> encodingsByKey.put(parts[0], parts[1]));
+      }
+    }
+    writer = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+
+  static String hashText(String text) {
+    return Hashing.murmur3_128().hashString(text, UTF_8).toString();
+  }
+
+  Optional<DataFile> findFile(ObjectInfo object) {
+    return Optional.ofNullable(encodingsByKey.get(hashText(definitionHash + object)))
+        .map(encoding -> DataFile.fromBytes(Base64.getDecoder().decode(encoding)));
+  }
+
+  synchronized void recordFile(ObjectInfo object, DataFile file) {
+    String key = hashText(definitionHash + object);
+    String encoding = Base64.getEncoder().encodeToString(file.toBytes());
+    try {
+      // The leading newline ends a line that a killed process left incomplete.
+      writer.write("\n" + key + " " + encoding + " " + hashText(key + encoding));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    writer.close();
+  }
+}

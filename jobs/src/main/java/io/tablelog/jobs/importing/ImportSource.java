@@ -1,0 +1,192 @@
+package io.tablelog.jobs.importing;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.Transfers;
+import io.tablelog.jobs.parquet.ParquetFooter;
+import io.tablelog.jobs.parquet.ParquetTypes;
+import io.tablelog.storage.ListPage;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectKeys;
+import io.tablelog.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Parquet files below a directory.
+ *
+ * @param directory the absolute path or URI, without a trailing slash
+ * @param files with keys relative to {@code directory}
+ */
+public record ImportSource(String directory, List<ObjectInfo> files) {
+  private static final String FIRST_LOG_KEY = LogFile.getKey(1);
+  private static final int LISTING_CONCURRENCY = 32;
+
+  /**
+   * Lists a directory or an {@code s3://} prefix.
+   *
+   * @throws IllegalArgumentException if it has no data file, or overlaps a table whose log could
+   *     remove or delete its files
+   */
+  public static ImportSource listDirectory(FileStores stores, String location) {
+    try (ObjectStore store = stores.openDirectory(resolveSymbolicLinks(location))) {
+      String directory = store.getLocation("").replaceFirst("/$", "");
+      checkAncestors(stores, directory);
+      List<ObjectInfo> objects = listObjects(store);
+      for (ObjectInfo object : objects) {
+        String key = "/" + object.key();
+        checkArgument(
+            !key.endsWith("/" + FIRST_LOG_KEY), "%s contains a Tablelog table", directory);
+        checkArgument(
+            !key.contains("/_delta_log/"),
+            "%s contains a Delta table, whose directory also holds files with deleted rows",
+            directory);
+      }
+      List<ObjectInfo> files =
+          objects.stream().filter(object -> HivePaths.isDataFile(object.key())).toList();
+      checkArgument(!files.isEmpty(), "%s contains no data files", directory);
+      return new ImportSource(directory, files);
+    }
+  }
+
+  private static String resolveSymbolicLinks(String location) {
+    if (location.contains("://") && !location.startsWith("file:")) {
+      return location;
+    }
+    Path path = location.startsWith("file:") ? Path.of(URI.create(location)) : Path.of(location);
+    checkArgument(Files.isDirectory(path), "%s is not a directory", location);
+    try {
+      return path.toRealPath().toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void checkAncestors(FileStores stores, String directory) {
+    int start = directory.startsWith("/") ? 0 : directory.indexOf("://") + 3;
+    for (int slash = directory.indexOf('/', start);
+        slash >= 0;
+        slash = directory.indexOf('/', slash + 1)) {
+      String ancestor = directory.substring(0, slash + 1);
+      FileStores.StoredFile log = stores.resolveLocation(ancestor + FIRST_LOG_KEY);
+      checkArgument(
+          Transfers.awaitResult(log.store().head(log.key())).isEmpty(),
+          "%s is inside the Tablelog table at %s",
+          directory,
+          ancestor);
+    }
+  }
+
+  /** Lists each child directory concurrently when the first page shows that there are more. */
+  private static List<ObjectInfo> listObjects(ObjectStore store) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    ListPage page = Transfers.awaitResult(store.list("", ""));
+    objects.addAll(page.objects());
+    if (!page.truncated()) {
+      return objects;
+    }
+    // The directories divide the remaining keys into ranges, which also cover top-level files.
+    List<String> starts = new ArrayList<>(List.of(objects.get(objects.size() - 1).key()));
+    List<String> directories = Transfers.awaitResult(store.listDirectories(""));
+    int stride = Math.max(1, directories.size() / LISTING_CONCURRENCY);
+    for (int index = 0; index < directories.size(); index += stride) {
+      if (ObjectKeys.ORDER.compare(directories.get(index), starts.get(starts.size() - 1)) > 0) {
+        starts.add(directories.get(index));
+      }
+    }
+    Transfers.runConcurrently(
+            IntStream.range(0, starts.size()).boxed().toList(),
+            LISTING_CONCURRENCY,
+            index ->
+                listRange(
+                    store,
+                    starts.get(index),
+                    index + 1 < starts.size() ? starts.get(index + 1) : null))
+        .forEach(objects::addAll);
+    return objects;
+  }
+
+  private static CompletableFuture<List<ObjectInfo>> listRange(
+      ObjectStore store, String afterKey, @Nullable String throughKey) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    return Futures.loop(
+            () ->
+                store
+                    .list("", objects.isEmpty() ? afterKey : objects.get(objects.size() - 1).key())
+                    .thenApply(
+                        page -> {
+                          List<ObjectInfo> inRange =
+                              page.objects().stream()
+                                  .filter(
+                                      object ->
+                                          throughKey == null
+                                              || ObjectKeys.ORDER.compare(object.key(), throughKey)
+                                                  <= 0)
+                                  .toList();
+                          objects.addAll(inRange);
+                          return page.truncated() && inRange.size() == page.objects().size();
+                        }))
+        .thenApply(unused -> objects);
+  }
+
+  /** Reads the footer of one of {@link #files}. */
+  public CompletableFuture<ParquetFooter> readFooter(FileStores stores, ObjectInfo file) {
+    FileStores.StoredFile stored = stores.resolveLocation(directory + "/" + file.key());
+    return ParquetFooter.readObject(stored.store(), stored.key(), file.byteCount());
+  }
+
+  /** Derives a definition from the newest file's columns and from the directory names. */
+  public TableDefinition inferDefinition(FileStores stores) {
+    ObjectInfo newest = Collections.max(files, Comparator.comparing(ObjectInfo::lastModified));
+    List<Field> fields = new ArrayList<>();
+    Transfers.awaitResult(readFooter(stores, newest))
+        .getRoot()
+        .children()
+        .forEach(column -> fields.add(ParquetTypes.convertField(column)));
+    boolean hasFieldIds =
+        !fields.isEmpty() && streamFields(fields).allMatch(field -> field.id() > 0);
+    int lastId = streamFields(fields).mapToInt(Field::id).max().orElse(0);
+    Map<String, Set<String>> texts = new LinkedHashMap<>();
+    for (ObjectInfo file : files) {
+      HivePaths.parsePartitionTexts(file.key())
+          .forEach(
+              (name, text) -> texts.computeIfAbsent(name, unused -> new HashSet<>()).add(text));
+    }
+    for (Map.Entry<String, Set<String>> column : texts.entrySet()) {
+      if (Field.findByName(fields, column.getKey()).isEmpty()) {
+        fields.add(
+            new Field(++lastId, column.getKey(), HivePaths.inferType(column.getValue()), true));
+      }
+    }
+    return TableDefinition.create(
+        hasFieldIds ? new Schema(fields) : Schema.createWithNewIds(fields),
+        List.copyOf(texts.keySet()));
+  }
+
+  private static Stream<Field> streamFields(List<Field> fields) {
+    return fields.stream()
+        .flatMap(
+            field -> Stream.concat(Stream.of(field), streamFields(field.type().getChildren())));
+  }
+}

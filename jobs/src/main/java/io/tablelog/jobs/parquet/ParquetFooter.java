@@ -1,0 +1,148 @@
+package io.tablelog.jobs.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+
+/** The metadata at the end of a Parquet file. Reading it needs neither Hadoop nor a codec. */
+public final class ParquetFooter {
+  private static final int TRAILER_BYTE_COUNT = 8;
+  private static final int MAGIC = 0x31524150;
+  private static final int FIRST_READ_BYTE_COUNT = 64 * 1024;
+
+  private final FileMetaData metadata;
+  private final ParquetField root;
+  private final long byteCount;
+
+  private ParquetFooter(FileMetaData metadata, long byteCount) {
+    this.metadata = metadata;
+    this.root = ParquetField.parseSchema(metadata.getSchema());
+    this.byteCount = byteCount;
+  }
+
+  /**
+   * Reads the footer of a local file.
+   *
+   * @throws IllegalArgumentException if the file is not Parquet
+   */
+  public static ParquetFooter readFile(Path path) {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      long byteCount = file.length();
+      byte[] trailer = readTail(file, (int) Math.min(byteCount, TRAILER_BYTE_COUNT));
+      return parseTail(
+          path.toString(),
+          readTail(file, getTailLength(path.toString(), trailer, byteCount)),
+          byteCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Reads the footer of an object of {@code byteCount} bytes, usually with one request. */
+  public static CompletableFuture<ParquetFooter> readObject(
+      ObjectStore store, String key, long byteCount) {
+    String location = store.getLocation(key);
+    int firstLength = (int) Math.min(byteCount, FIRST_READ_BYTE_COUNT);
+    return store
+        .getRange(key, byteCount - firstLength, firstLength)
+        .thenCompose(
+            tail -> {
+              int length = getTailLength(location, tail, byteCount);
+              return length <= tail.length
+                  ? CompletableFuture.completedFuture(tail)
+                  : store.getRange(key, byteCount - length, length);
+            })
+        .thenApply(tail -> parseTail(location, tail, byteCount));
+  }
+
+  private static byte[] readTail(RandomAccessFile file, int length) throws IOException {
+    byte[] tail = new byte[length];
+    file.seek(file.length() - length);
+    file.readFully(tail);
+    return tail;
+  }
+
+  private static int getTailLength(String location, byte[] tail, long byteCount) {
+    ByteBuffer buffer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
+    checkArgument(
+        tail.length >= TRAILER_BYTE_COUNT && buffer.getInt(tail.length - 4) == MAGIC,
+        "%s is not a Parquet file, or is truncated or encrypted: it does not end with PAR1",
+        location);
+    int length = buffer.getInt(tail.length - TRAILER_BYTE_COUNT) + TRAILER_BYTE_COUNT;
+    checkArgument(
+        length > TRAILER_BYTE_COUNT && length < byteCount,
+        "%s has an invalid footer length",
+        location);
+    return length;
+  }
+
+  private static ParquetFooter parseTail(String location, byte[] tail, long byteCount) {
+    int length = getTailLength(location, tail, byteCount);
+    try {
+      InputStream input =
+          new ByteArrayInputStream(tail, tail.length - length, length - TRAILER_BYTE_COUNT);
+      return new ParquetFooter(Util.readFileMetaData(input), byteCount);
+    } catch (IOException | RuntimeException e) {
+      throw new IllegalArgumentException(
+          location + " has an invalid Parquet footer: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the struct whose children are the columns. */
+  public ParquetField getRoot() {
+    return root;
+  }
+
+  public long getRowCount() {
+    return metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
+  }
+
+  /** Returns the exact counts and untruncated bounds that the footer has for a scalar column. */
+  public ColumnStatistics computeStatistics(ParquetField column, int fieldId) {
+    return new FooterStatistics(metadata, column).computeStatistics(fieldId);
+  }
+
+  /**
+   * Describes a file that has field ids: its size, its row count and the statistics of its
+   * top-level scalar columns. The caller sets the path and the partition.
+   */
+  public DataFile.Builder describeFile(TableDefinition definition) {
+    return describeFile(definition, true);
+  }
+
+  /** Describes a file whose columns match by id if {@code hasFieldIds}, and otherwise by name. */
+  public DataFile.Builder describeFile(TableDefinition definition, boolean hasFieldIds) {
+    DataFile.Builder builder =
+        DataFile.builder()
+            .setByteCount(byteCount)
+            .setRowCount(getRowCount())
+            .setHasFieldIds(hasFieldIds);
+    for (Field field : definition.getSchema().getFields()) {
+      // The partition value already is the exact statistic of a partition column.
+      if (!field.type().isNested() && !definition.getPartitionFieldIds().contains(field.id())) {
+        root.findChild(field, definition, hasFieldIds)
+            .map(
+                column ->
+                    Bounds.truncateBounds(computeStatistics(column, field.id()), field.type()))
+            .ifPresent(builder::addStatistics);
+      }
+    }
+    return builder;
+  }
+}

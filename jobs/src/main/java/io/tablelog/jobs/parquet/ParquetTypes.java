@@ -1,0 +1,127 @@
+package io.tablelog.jobs.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.Type;
+import java.util.List;
+import java.util.Optional;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
+
+/** Maps Parquet types to table types. */
+public final class ParquetTypes {
+  private ParquetTypes() {}
+
+  /**
+   * Returns the narrowest table field that every engine can read {@code field} as, with its Parquet
+   * field id or 0.
+   *
+   * @throws IllegalArgumentException if there is none
+   */
+  public static Field convertField(ParquetField field) {
+    List<Field> children = field.children().stream().map(ParquetTypes::convertField).toList();
+    Type type =
+        switch (field.shape()) {
+          case SCALAR ->
+              findScalarType(field.element()).orElseThrow(() -> createUnsupportedError(field));
+          case STRUCT -> new StructType(children);
+          case LIST -> new ListType(children.get(0));
+          case MAP -> {
+            checkArgument(children.size() == 2, "map '%s' has no value field", field.getName());
+            yield new MapType(children.get(0), children.get(1));
+          }
+        };
+    return new Field(field.getFieldId().orElse(0), field.getName(), type, true);
+  }
+
+  private static IllegalArgumentException createUnsupportedError(ParquetField field) {
+    SchemaElement element = field.element();
+    Object annotation =
+        element.isSetLogicalType() ? element.getLogicalType() : element.getConverted_type();
+    return new IllegalArgumentException(
+        "column '%s' has Parquet type %s %s, which a table file cannot have; append converts such files"
+            .formatted(field.getName(), element.getType(), annotation));
+  }
+
+  /** Returns the factor that converts an INT64 timestamp to microseconds. */
+  static long getMicrosPerUnit(SchemaElement element) {
+    return findConvertedType(element) == ConvertedType.TIMESTAMP_MILLIS ? 1000 : 1;
+  }
+
+  static boolean isUnsigned(SchemaElement element) {
+    ConvertedType converted = findConvertedType(element);
+    return converted != null && converted.name().startsWith("UINT");
+  }
+
+  /** Returns the table type of a scalar, or empty for nanoseconds, times, UUIDs and the like. */
+  public static Optional<Type> findScalarType(SchemaElement element) {
+    ConvertedType converted = findConvertedType(element);
+    if (converted == null) {
+      return element.isSetLogicalType() ? Optional.empty() : Optional.of(getPhysicalType(element));
+    }
+    LogicalType logical = element.getLogicalType();
+    return Optional.ofNullable(
+        switch (converted) {
+          case UTF8, ENUM, JSON -> PrimitiveType.STRING;
+          case INT_8, INT_16, INT_32, UINT_8, UINT_16 -> PrimitiveType.INT;
+          case INT_64, UINT_32 -> PrimitiveType.BIGINT;
+          case DATE -> PrimitiveType.DATE;
+          case TIMESTAMP_MILLIS, TIMESTAMP_MICROS ->
+              logical != null
+                      && logical.isSetTIMESTAMP()
+                      && !logical.getTIMESTAMP().isIsAdjustedToUTC()
+                  ? PrimitiveType.TIMESTAMP_NTZ
+                  : PrimitiveType.TIMESTAMP;
+          case DECIMAL ->
+              logical != null && logical.isSetDECIMAL()
+                  ? new DecimalType(
+                      logical.getDECIMAL().getPrecision(), logical.getDECIMAL().getScale())
+                  : new DecimalType(element.getPrecision(), element.getScale());
+          default -> null;
+        });
+  }
+
+  private static Type getPhysicalType(SchemaElement element) {
+    return switch (element.getType()) {
+      case BOOLEAN -> PrimitiveType.BOOLEAN;
+      case INT32 -> PrimitiveType.INT;
+      case INT64 -> PrimitiveType.BIGINT;
+      case INT96 -> PrimitiveType.TIMESTAMP;
+      case FLOAT -> PrimitiveType.FLOAT;
+      case DOUBLE -> PrimitiveType.DOUBLE;
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> PrimitiveType.BINARY;
+    };
+  }
+
+  /** Returns the legacy form of the annotation. Writers may set either form, or both. */
+  private static @Nullable ConvertedType findConvertedType(SchemaElement element) {
+    LogicalType logical = element.getLogicalType();
+    if (logical == null || logical.getSetField() == null) {
+      return element.getConverted_type();
+    }
+    return switch (logical.getSetField()) {
+      case STRING, ENUM, JSON -> ConvertedType.UTF8;
+      case DECIMAL -> ConvertedType.DECIMAL;
+      case DATE -> ConvertedType.DATE;
+      case INTEGER ->
+          ConvertedType.valueOf(
+              (logical.getINTEGER().isIsSigned() ? "INT_" : "UINT_")
+                  + logical.getINTEGER().getBitWidth());
+      case TIMESTAMP ->
+          logical.getTIMESTAMP().getUnit().isSetMICROS()
+              ? ConvertedType.TIMESTAMP_MICROS
+              : logical.getTIMESTAMP().getUnit().isSetMILLIS()
+                  ? ConvertedType.TIMESTAMP_MILLIS
+                  : null;
+      default -> null;
+    };
+  }
+}

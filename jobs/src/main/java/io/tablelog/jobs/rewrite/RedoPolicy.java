@@ -1,0 +1,33 @@
+package io.tablelog.jobs.rewrite;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.Serializable;
+import java.time.Duration;
+
+/**
+ * How a rewrite responds to concurrent commits.
+ *
+ * @param reservation how long the last round may delay conflicting writers, or zero for never
+ * @param maxRoundCount the number of rounds after which a conflict is thrown
+ */
+public record RedoPolicy(Duration reservation, int maxRoundCount) implements Serializable {
+  /**
+   * No reservation, because it delays other writers. Set one when conflicting commits arrive more
+   * often than a round of redo takes; journal/merge-redo.md has the measurements.
+   */
+  public static final RedoPolicy DEFAULT = new RedoPolicy(Duration.ZERO, 100);
+
+  public RedoPolicy {
+    checkArgument(!reservation.isNegative(), "reservation=%s is negative", reservation);
+    checkArgument(maxRoundCount >= 1, "maxRoundCount=%s is less than 1", maxRoundCount);
+  }
+
+  public RedoPolicy withReservation(Duration duration) {
+    return new RedoPolicy(duration, maxRoundCount);
+  }
+
+  public RedoPolicy withMaxRoundCount(int roundCount) {
+    return new RedoPolicy(reservation, roundCount);
+  }
+}
