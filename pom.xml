@@ -32,6 +32,7 @@
     <module>flink</module>
     <module>cli</module>
     <module>bench</module>
+    <module>architecture</module>
   </modules>
 
   <properties>
