@@ -40,10 +40,11 @@ class ArchitectureTest {
           entry("core", List.of("storage")),
           entry("protocol", List.of("core")),
           entry("client", List.of("protocol", "storage-s3")),
-          entry("data", List.of("client")),
+          entry("parquet", List.of("client")),
+          entry("data", List.of("parquet")),
           entry("server", List.of("client")),
-          entry("spark", List.of("client")),
-          entry("flink", List.of("client")),
+          entry("spark", List.of("data")),
+          entry("flink", List.of("parquet")),
           entry("cli", List.of("data", "server", "simulator")),
           entry("bench", List.of("cli")));
 
@@ -54,7 +55,10 @@ class ArchitectureTest {
     ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
     classes =
         new ClassFileImporter()
-            .importPaths(ALLOWED_DEPENDENCIES.keySet().stream().map(module -> REPOSITORY.resolve(module + "/target/classes")).toList());
+            .importPaths(
+                ALLOWED_DEPENDENCIES.keySet().stream()
+                    .map(module -> REPOSITORY.resolve(module + "/target/classes"))
+                    .toList());
   }
 
   @Test
@@ -62,7 +66,10 @@ class ArchitectureTest {
     Set<String> importedModules = new HashSet<>();
     classes.forEach(javaClass -> importedModules.add(findModule(javaClass)));
     try (Stream<Path> directories = Files.list(REPOSITORY)) {
-      assertThat(directories.filter(directory -> Files.isDirectory(directory.resolve("src/main/java"))).map(directory -> directory.getFileName().toString()))
+      assertThat(
+              directories
+                  .filter(directory -> Files.isDirectory(directory.resolve("src/main/java")))
+                  .map(directory -> directory.getFileName().toString()))
           .isNotEmpty()
           .isSubsetOf(importedModules);
     }
@@ -87,7 +94,9 @@ class ArchitectureTest {
   void keepsEachPackageInOneModule() {
     Map<String, Set<String>> modulesByPackage = new HashMap<>();
     for (JavaClass javaClass : classes) {
-      modulesByPackage.computeIfAbsent(javaClass.getPackageName(), name -> new TreeSet<>()).add(findModule(javaClass));
+      modulesByPackage
+          .computeIfAbsent(javaClass.getPackageName(), name -> new TreeSet<>())
+          .add(findModule(javaClass));
     }
     modulesByPackage.forEach((name, modules) -> assertThat(modules).as(name).hasSize(1));
   }
@@ -100,13 +109,22 @@ class ArchitectureTest {
   @Test
   void keepsCoreDeterministic() {
     noClasses()
-        .that(resideInAPackage("io.tablelog.core..").and(resideOutsideOfPackages("io.tablelog.core.runtime")))
-        .should().callMethod(System.class, "currentTimeMillis")
-        .orShould().callMethod(System.class, "nanoTime")
-        .orShould().callMethod(Instant.class, "now")
-        .orShould().callMethod(UUID.class, "randomUUID")
-        .orShould().callMethod(ThreadLocalRandom.class, "current")
-        .orShould().dependOnClassesThat().haveNameMatching("java\\.net\\..*(Socket|Http).*|io\\.grpc\\..*")
+        .that(
+            resideInAPackage("io.tablelog.core..")
+                .and(resideOutsideOfPackages("io.tablelog.core.runtime")))
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(UUID.class, "randomUUID")
+        .orShould()
+        .callMethod(ThreadLocalRandom.class, "current")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.net\\..*(Socket|Http).*|io\\.grpc\\..*")
         .because("the simulation supplies the clock, the random source and the transport")
         .check(classes);
   }
@@ -114,19 +132,27 @@ class ArchitectureTest {
   @Test
   void keepsHistoryCheckerIndependentOfProduct() {
     noClasses()
-        .that().resideInAPackage("io.tablelog.bench.check..")
-        .should().dependOnClassesThat(resideInAPackage("io.tablelog..").and(resideOutsideOfPackages("io.tablelog.bench..")))
+        .that()
+        .resideInAPackage("io.tablelog.bench.check..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.tablelog..").and(resideOutsideOfPackages("io.tablelog.bench..")))
         .allowEmptyShould(true)
         .check(classes);
   }
 
   private static String findModule(JavaClass javaClass) {
-    return REPOSITORY.relativize(Path.of(javaClass.getSource().orElseThrow().getUri())).getName(0).toString();
+    return REPOSITORY
+        .relativize(Path.of(javaClass.getSource().orElseThrow().getUri()))
+        .getName(0)
+        .toString();
   }
 
   private static Set<String> findAllowedModules(String module) {
     Set<String> modules = new HashSet<>(Set.of(module));
-    ALLOWED_DEPENDENCIES.get(module).forEach(dependency -> modules.addAll(findAllowedModules(dependency)));
+    ALLOWED_DEPENDENCIES
+        .get(module)
+        .forEach(dependency -> modules.addAll(findAllowedModules(dependency)));
     return modules;
   }
 }

@@ -2,6 +2,7 @@ package io.tablelog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tablelog.cli.cluster.ClusterCommand;
 import io.tablelog.cli.framework.CommandPlugin;
 import io.tablelog.cli.framework.Console;
 import io.tablelog.cli.framework.ErrorReporter;
@@ -17,6 +18,7 @@ import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
+import io.tablelog.simulator.StorageNodeCommand;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -70,6 +72,8 @@ public final class Main implements Invocation {
           LogCommand.class,
           RestoreCommand.class,
           LeasesCommand.class,
+          ClusterCommand.class,
+          StorageNodeCommand.class,
           CommandLine.HelpCommand.class);
 
   @Mixin private final GlobalOptions options;

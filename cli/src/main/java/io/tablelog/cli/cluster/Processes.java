@@ -1,0 +1,79 @@
+package io.tablelog.cli.cluster;
+
+import io.tablelog.cli.framework.CommandFailedException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts, signals and waits for child JVMs. */
+public final class Processes {
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
+  /** A condition whose evaluation may do I/O. */
+  public interface Condition {
+    boolean isMet() throws IOException, InterruptedException;
+  }
+
+  private Processes() {}
+
+  /** Returns the command that runs {@code mainClass} with this JVM's class path. */
+  public static List<String> buildJavaCommand(
+      List<String> jvmOptions, String mainClass, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(listInheritedJvmOptions());
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+
+  /** Sends {@code signalName}, such as STOP or CONT, for which the JDK has no API. */
+  public static void sendSignal(ProcessHandle process, String signalName)
+      throws IOException, InterruptedException {
+    int exitCode =
+        new ProcessBuilder(
+                "sh", "-c", "kill -s \"$0\" \"$1\"", signalName, Long.toString(process.pid()))
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor();
+    if (exitCode != 0 && process.isAlive()) {
+      throw new IOException("Cannot send SIG" + signalName + " to process " + process.pid());
+    }
+  }
+
+  /** Polls {@code condition}, and throws {@link CommandFailedException} after {@code timeout}. */
+  public static void waitUntil(String description, Duration timeout, Condition condition)
+      throws IOException, InterruptedException {
+    if (!pollCondition(timeout, condition)) {
+      throw new CommandFailedException(
+          "Timed out after " + timeout.toSeconds() + " s waiting until " + description);
+    }
+  }
+
+  /** Polls {@code condition}, and returns whether it was met within {@code timeout}. */
+  static boolean pollCondition(Duration timeout, Condition condition)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.isMet()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    return true;
+  }
+
+  /** Returns the launcher's options for the class data archive and for native access. */
+  static List<String> listInheritedJvmOptions() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(
+            option ->
+                option.matches(
+                    "(-XX:SharedArchiveFile=|-Xlog:|--enable-native-access|-Dsun\\.misc\\.unsafe).*"))
+        .toList();
+  }
+}

@@ -1,0 +1,91 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+  @TempDir Path directory;
+  private final CommandRunner runner = new CommandRunner(Map.of());
+
+  @AfterEach
+  void stopCluster() {
+    var unused = runner.runCommand("cluster", "down", formatDirectoryOption());
+  }
+
+  @Test
+  void keepsDataAcrossNodeAndClusterRestarts() throws Exception {
+    JsonNode status = runner.runJson("cluster", "up", formatDirectoryOption(), "--table-servers=0");
+    assertThat(status.findValuesAsText("role")).containsExactly("storage", "storage", "storage");
+    assertThat(runner.runJson("cluster", "status", formatDirectoryOption())).isEqualTo(status);
+    assertThat(runner.runJson("cluster", "up", formatDirectoryOption())).isEqualTo(status);
+    assertThat(
+            runner.runFailure(2, "cluster", "up", formatDirectoryOption(), "--profile=s3-express"))
+        .contains("other settings");
+
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.killNode("storage-0");
+    assertThat(cluster.getStatus().nodes().get(0).running()).isFalse();
+    try (ObjectStore store = ObjectStores.open(cluster.getWarehouse(), cluster.getEnvironment())) {
+      store.uploadFile("key", Files.write(directory.resolve("source"), new byte[] {7})).join();
+    }
+    JsonNode restarted =
+        runner.runJson("cluster", "start-node", "storage-0", formatDirectoryOption());
+    assertThat(restarted.at("/nodes/0/pid").asLong())
+        .isPositive()
+        .isNotEqualTo(status.at("/nodes/0/pid").asLong());
+    assertThat(restarted.at("/nodes/0/endpoint")).isEqualTo(status.at("/nodes/0/endpoint"));
+
+    cluster.pauseNode("storage-1");
+    assertThat(
+            runner.runJson("cluster", "down", formatDirectoryOption()).findValuesAsText("running"))
+        .containsOnly("false");
+    assertThat(runner.runFailure(2, "cluster", "up", formatDirectoryOption(), "--storage-nodes=6"))
+        .contains("cannot change");
+
+    runner.runText("cluster", "up", formatDirectoryOption());
+    cluster = LocalCluster.open(directory);
+    try (ObjectStore store = ObjectStores.open(cluster.getWarehouse(), cluster.getEnvironment())) {
+      assertThat(store.list("", "").join().objects()).extracting("key").isEqualTo(List.of("key"));
+    }
+  }
+
+  @Test
+  void ignoresPidFileOfUnrelatedProcess() throws Exception {
+    runner.runText(
+        "cluster", "up", formatDirectoryOption(), "--storage-nodes=1", "--table-servers=0");
+    runner.runText("cluster", "stop-node", "storage-0", formatDirectoryOption());
+    Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
+    try {
+      Files.writeString(directory.resolve("storage-0/pid"), Long.toString(unrelatedProcess.pid()));
+      runner.runText("cluster", "down", formatDirectoryOption());
+      assertThat(unrelatedProcess.isAlive()).isTrue();
+      assertThat(runner.runFailure(2, "cluster", "start-node", "x", formatDirectoryOption()))
+          .contains("storage-0");
+    } finally {
+      unrelatedProcess.destroyForcibly();
+    }
+  }
+
+  @Test
+  void rejectsInvalidSettingsAndUnknownDirectory() {
+    runner.runFailure(2, "cluster", "up", formatDirectoryOption(), "--storage-nodes=0");
+    runner.runFailure(2, "cluster", "up", formatDirectoryOption(), "--profile=fast");
+    assertThat(runner.runFailure(2, "cluster", "status", formatDirectoryOption()))
+        .contains("no cluster");
+  }
+
+  private String formatDirectoryOption() {
+    return "--directory=" + directory;
+  }
+}
