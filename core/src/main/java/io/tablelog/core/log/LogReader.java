@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ public final class LogReader {
   private final String table;
   private final ObjectStore store;
   private final LogCache cache;
+  private final Map<Long, CompletableFuture<LogFile>> runningReads = new ConcurrentHashMap<>();
 
   public LogReader(String table, ObjectStore store, LogCache cache) {
     this.table = table;
@@ -42,8 +45,33 @@ public final class LogReader {
             stored -> stored.map(object -> addToCache(LogFile.decode(sequence, object.bytes()))));
   }
 
-  /** Returns an object that is known to exist. */
+  /** Returns an object that is known to exist. Concurrent calls share one request. */
   public CompletableFuture<LogFile> read(long sequence) {
+    LogFile cached = findCached(sequence);
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    CompletableFuture<LogFile> created = new CompletableFuture<>();
+    CompletableFuture<LogFile> running = runningReads.putIfAbsent(sequence, created);
+    if (running != null) {
+      return running;
+    }
+    Futures.observe(
+        fetch(sequence).whenComplete((file, failure) -> runningReads.remove(sequence)),
+        created::complete,
+        created::completeExceptionally);
+    return created;
+  }
+
+  /** Starts to read the first objects of a range that {@link #visitRange} will need. */
+  public void prefetch(long firstSequence, long lastSequence) {
+    long endSequence = Math.min(lastSequence + 1, firstSequence + READ_AHEAD_COUNT);
+    for (long sequence = firstSequence; sequence < endSequence; sequence++) {
+      var unused = read(sequence);
+    }
+  }
+
+  private CompletableFuture<LogFile> fetch(long sequence) {
     return find(sequence)
         .thenApply(
             file ->

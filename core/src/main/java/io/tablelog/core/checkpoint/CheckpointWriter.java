@@ -1,0 +1,66 @@
+package io.tablelog.core.checkpoint;
+
+import io.tablelog.core.format.BatchMapManifest;
+import io.tablelog.core.format.CheckpointManifest;
+import io.tablelog.core.format.CheckpointReference;
+import io.tablelog.core.format.FileIndexManifest;
+import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.state.TableState;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes the objects of a checkpoint. They stay invisible until a log record publishes them. */
+public final class CheckpointWriter {
+  private CheckpointWriter() {}
+
+  /** Writes a checkpoint of {@code state}, and returns the record that publishes it. */
+  public static CompletableFuture<PublishCheckpoint> write(TableState state, PartWriter writer) {
+    // Only the current checkpoint's parts may be reused: cleanup may delete those of an older one.
+    boolean rewriteAll = !state.hasCurrentBase();
+    return state
+        .files()
+        .writeCheckpoint(state.getVersion(), writer, rewriteAll)
+        .thenCombine(
+            state
+                .base()
+                .batches()
+                .writeCheckpoint(state.tail().listBatchesAfter(0), writer, rewriteAll),
+            (files, batches) -> createManifest(state, files, batches))
+        .thenCompose(manifest -> writer.write(manifest.toByteArray()))
+        .thenApply(
+            manifest ->
+                PublishCheckpoint.newBuilder()
+                    .setCheckpoint(
+                        CheckpointReference.newBuilder()
+                            .setSequence(state.getSequence())
+                            .setManifest(manifest))
+                    .setPrevious(state.getHeader().getCheckpoint())
+                    .build());
+  }
+
+  private static CheckpointManifest createManifest(
+      TableState state, FileIndexManifest files, BatchMapManifest batches) {
+    CheckpointManifest manifest =
+        CheckpointManifest.newBuilder()
+            .setSequence(state.getSequence())
+            .setHeader(state.getHeader())
+            .addAllLeases(state.getLeases().values())
+            .setFiles(files)
+            .setBatches(batches)
+            .build();
+    if (!Manifests.hasMatchingDigests(manifest)) {
+      throw new IllegalStateException(
+          "The checkpoint of sequence="
+              + state.getSequence()
+              + " does not match the log's digests");
+    }
+    Set<String> obsoleteKeys = new LinkedHashSet<>(Manifests.listPartKeys(state.base().manifest()));
+    Manifests.listPartKeys(manifest).forEach(obsoleteKeys::remove);
+    if (state.getHeader().hasCheckpoint()) {
+      obsoleteKeys.add(state.getHeader().getCheckpoint().getManifest().getKey());
+    }
+    return manifest.toBuilder().addAllObsoleteKeys(obsoleteKeys).build();
+  }
+}

@@ -1,0 +1,31 @@
+package io.tablelog.core.commit;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.DataChange;
+import java.util.List;
+
+/** Decoded files of one data change. */
+record ChangedFiles(List<FileList> addedLists, List<FileList> removedLists) {
+  static final ChangedFiles NONE = new ChangedFiles(List.of(), List.of());
+
+  /** Returns the inline files of {@code change}, without its staged parts. */
+  static ChangedFiles decodeInline(DataChange change) {
+    return new ChangedFiles(
+        List.of(FileList.fromBytes(change.getAdded().getInlineFiles())),
+        List.of(FileList.fromBytes(change.getRemoved().getInlineFiles())));
+  }
+
+  Iterable<DataFile> getAdded() {
+    return Iterables.concat(addedLists);
+  }
+
+  Iterable<DataFile> getRemoved() {
+    return Iterables.concat(removedLists);
+  }
+
+  Iterable<DataFile> getAll() {
+    return Iterables.concat(getAdded(), getRemoved());
+  }
+}

@@ -1,0 +1,289 @@
+package io.tablelog.core.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.tablelog.core.commit.Decision.Answer;
+import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.head.HeadProbe;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogWriter;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.TableState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Commits requests to one table, for a server or a direct client. All requests that wait while one
+ * log object is being created go into the next. Thread-safe: the mutable state is confined to a
+ * sequential executor, which never waits for I/O.
+ */
+public final class CommitLoop {
+  private record Decided(PendingCommit pending, Answer answer) {}
+
+  private final LogFollower follower;
+  private final HeadProbe probe;
+  private final LogReader log;
+  private final LogWriter writer;
+  private final CommitPreparer preparer;
+  private final Scheduler scheduler;
+  private final Runnable creationListener;
+  private final Executor loop;
+
+  private final Deque<PendingCommit> queue = new ArrayDeque<>();
+  private final BatchTracker batches = new BatchTracker();
+  private final Reservations reservations;
+  private final Contention contention;
+  private boolean roundRunning;
+
+  /**
+   * Creates an idle loop.
+   *
+   * @param serverAddress this server's address, or empty for a direct client
+   * @param creationListener runs after each log object that this loop creates, before its requests
+   *     are answered
+   */
+  public CommitLoop(
+      LogFollower follower,
+      HeadProbe probe,
+      LogReader log,
+      LogWriter writer,
+      CommitPreparer preparer,
+      Scheduler scheduler,
+      String serverAddress,
+      Runnable creationListener) {
+    this.follower = follower;
+    this.probe = probe;
+    this.log = log;
+    this.writer = writer;
+    this.preparer = preparer;
+    this.scheduler = scheduler;
+    this.creationListener = creationListener;
+    this.loop = MoreExecutors.newSequentialExecutor(scheduler);
+    this.reservations = new Reservations(scheduler);
+    this.contention = new Contention(serverAddress, scheduler);
+  }
+
+  /** Commits {@code request}. A storage failure leaves the outcome unknown. */
+  public CompletableFuture<CommitResponse> submit(CommitRequest request) {
+    RequestValidator.validate(request);
+    PendingCommit pending = new PendingCommit(request);
+    var unused = writer.verifyStore();
+    // Staged lists are read only after the request has proved to be neither redirected nor
+    // repeated.
+    CompletableFuture<Void> loaded =
+        LoadedCommit.isStaged(request) ? completedFuture(null) : preparer.loadFiles(pending);
+    resumeAfter(loaded.thenCompose(ignored -> probe.open()), pending, () -> admit(pending, false));
+    return pending.response;
+  }
+
+  /** Answers the request if durable state suffices; otherwise prepares it, and then queues it. */
+  private void admit(PendingCommit pending, boolean historyChecked) {
+    TableState state = follower.getState();
+    batches.advanceTo(state);
+    BatchRecord original =
+        pending.hasBatch() ? batches.findCommitted(pending.getBatch(), pending.batchLookup) : null;
+    LoadedCommit loaded = pending.loaded;
+    if (original != null) {
+      deliver(
+          pending,
+          Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original),
+          state);
+    } else if (contention.shouldRedirect(pending.request, state.position())) {
+      redirect(pending, state);
+    } else if (pending.hasBatch() && !batches.isExact(pending.getBatch(), pending.batchLookup)) {
+      prepare(pending, () -> preparer.lookUpBatch(pending), historyChecked);
+    } else if (loaded == null) {
+      prepare(pending, () -> preparer.loadFiles(pending), false);
+    } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal(pending)) {
+      prepare(pending, () -> preparer.checkHistory(pending, loaded), true);
+    } else {
+      enqueue(pending);
+    }
+  }
+
+  private static boolean hasRefusal(PendingCommit pending) {
+    return pending.historyCheck != null && pending.historyCheck.refusal() != null;
+  }
+
+  private void prepare(
+      PendingCommit pending, Supplier<CompletableFuture<Void>> step, boolean historyChecked) {
+    scheduler.execute(
+        () -> resumeAfter(Futures.call(step), pending, () -> admit(pending, historyChecked)));
+  }
+
+  private <T> void resumeAfter(
+      CompletableFuture<T> step, PendingCommit pending, Runnable continuation) {
+    Futures.observe(
+        step.thenRunAsync(continuation, loop),
+        unused -> {},
+        pending.response::completeExceptionally);
+  }
+
+  private void enqueue(PendingCommit pending) {
+    queue.add(pending);
+    if (!roundRunning) {
+      roundRunning = true;
+      // Requests that are already on their way to the queue join this round.
+      loop.execute(this::startRound);
+    }
+  }
+
+  private void startRound() {
+    if (queue.isEmpty()) {
+      roundRunning = false;
+      contention.recordIdle();
+    } else if (contention.needsProbe(follower.getState().position())) {
+      Duration backoff = contention.drawBackoff();
+      CompletableFuture<Void> waited =
+          backoff.isZero() ? completedFuture(null) : scheduler.delay(backoff);
+      List<PendingCommit> arrived = List.copyOf(queue);
+      continueRound(
+          waited.thenCompose(unused -> probe.confirm()),
+          List.of(),
+          state -> {
+            arrived.forEach(pending -> pending.headConfirmed = true);
+            runRound();
+          });
+    } else {
+      runRound();
+    }
+  }
+
+  private void runRound() {
+    TableState state = follower.getState();
+    List<Decided> decided = new ArrayList<>();
+    CompletableFuture<LogFile> creation;
+    String attemptId = scheduler.createUniqueId() + scheduler.createUniqueId();
+    long startNanos = scheduler.getNanoTime();
+    try {
+      Round round =
+          new Round(state, scheduler.getWallTime().toEpochMilli(), batches, reservations, log);
+      fillRound(round, state, decided);
+      if (round.isEmpty()) {
+        loop.execute(this::startRound);
+        return;
+      }
+      LogObject object = round.buildObject(attemptId, contention.getServerAddress());
+      creation = writer.create(object);
+    } catch (RuntimeException failure) {
+      creation = CompletableFuture.failedFuture(failure);
+    }
+    continueRound(creation, decided, file -> finishRound(file, attemptId, startNanos, decided));
+  }
+
+  /** Decides queued requests, and adds those whose answers await the object to {@code decided}. */
+  private void fillRound(Round round, TableState state, List<Decided> decided) {
+    List<PendingCommit> deferred = new ArrayList<>();
+    try {
+      while (!queue.isEmpty() && !round.isFull()) {
+        PendingCommit pending = queue.element();
+        if (contention.shouldRedirect(pending.request, state.position())) {
+          redirect(queue.remove(), state);
+          continue;
+        }
+        Decision decision = round.decide(pending);
+        queue.remove();
+        if (decision instanceof Answer answer && round.isEmpty()) {
+          answerWithoutWrite(pending, answer, state);
+        } else if (decision instanceof Answer answer) {
+          decided.add(new Decided(pending, answer));
+        } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
+          deferred.add(pending);
+        } else {
+          admitAgain(pending);
+        }
+      }
+    } finally {
+      requeue(deferred);
+    }
+  }
+
+  /** A stale state could refuse a batch that has committed, so the head is confirmed first. */
+  private void answerWithoutWrite(PendingCommit pending, Answer answer, TableState state) {
+    if (pending.headConfirmed) {
+      deliver(pending, answer, state);
+    } else {
+      resumeAfter(
+          probe.confirm(),
+          pending,
+          () -> {
+            pending.headConfirmed = true;
+            enqueue(pending);
+          });
+    }
+  }
+
+  private void admitAgain(PendingCommit pending) {
+    resumeAfter(completedFuture(pending), pending, () -> admit(pending, false));
+  }
+
+  private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
+    follower.apply(file);
+    if (file.body().getAttemptId().equals(attemptId)) {
+      contention.recordWin(file.getSequence());
+      probe.recordConfirmation(startNanos);
+      scheduler.execute(
+          () -> {
+            creationListener.run();
+            decided.forEach(
+                one -> one.answer().deliver(one.pending().response, file.body().getVersion()));
+          });
+    } else {
+      contention.recordLoss();
+      requeue(decided.stream().map(Decided::pending).toList());
+    }
+    startRound();
+  }
+
+  /** Runs {@code continuation} in the loop after {@code step}. A failure answers every request. */
+  private <T> void continueRound(
+      CompletableFuture<T> step, List<Decided> decided, Consumer<T> continuation) {
+    Futures.observe(
+        step.thenAcceptAsync(continuation, loop),
+        unused -> {},
+        failure -> loop.execute(() -> failRound(decided, failure)));
+  }
+
+  private void failRound(List<Decided> decided, Throwable failure) {
+    decided.forEach(one -> queue.add(one.pending()));
+    List<PendingCommit> failed = List.copyOf(queue);
+    queue.clear();
+    roundRunning = false;
+    // The outcome is unknown, so the failure must not look like a malformed request.
+    Throwable reported =
+        failure instanceof IllegalArgumentException ? new IllegalStateException(failure) : failure;
+    scheduler.execute(
+        () -> failed.forEach(pending -> pending.response.completeExceptionally(reported)));
+  }
+
+  private void requeue(List<PendingCommit> commits) {
+    for (int index = commits.size() - 1; index >= 0; index--) {
+      queue.addFirst(commits.get(index));
+    }
+  }
+
+  private void redirect(PendingCommit pending, TableState state) {
+    CommitResponse response =
+        CommitResponse.newBuilder().setRedirectAddress(state.position().writerAddress()).build();
+    deliver(pending, new Decision.Response(response), state);
+  }
+
+  private void deliver(PendingCommit pending, Answer answer, TableState state) {
+    scheduler.execute(() -> answer.deliver(pending.response, state.getVersion()));
+  }
+}

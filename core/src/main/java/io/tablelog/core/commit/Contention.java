@@ -1,0 +1,78 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.LogPosition;
+import java.time.Duration;
+
+/**
+ * Decides how one writer behaves toward other writers of the same log: when to probe first, to back
+ * off or to redirect. None of it affects correctness. Not thread-safe.
+ */
+final class Contention {
+  private static final Duration BACKOFF_PER_LOSS = Duration.ofMillis(25);
+  private static final int MAXIMUM_COUNTED_LOSSES = 40;
+  private static final Duration CONTENDED_PERIOD = Duration.ofSeconds(60);
+
+  /** A server whose last object is older than this is not assumed to be alive. */
+  private static final long ACTIVE_SERVER_PERIOD_MS = 2000;
+
+  private final String serverAddress;
+  private final Scheduler scheduler;
+
+  private long wonSequence = -1;
+  private int consecutiveLossCount;
+  private long contendedUntilNanos;
+
+  Contention(String serverAddress, Scheduler scheduler) {
+    this.serverAddress = serverAddress;
+    this.scheduler = scheduler;
+    this.contendedUntilNanos = scheduler.getNanoTime();
+  }
+
+  String getServerAddress() {
+    return serverAddress;
+  }
+
+  void recordWin(long sequence) {
+    wonSequence = sequence;
+    consecutiveLossCount = 0;
+  }
+
+  void recordLoss() {
+    consecutiveLossCount = Math.min(consecutiveLossCount + 1, MAXIMUM_COUNTED_LOSSES);
+    contendedUntilNanos = scheduler.getNanoTime() + CONTENDED_PERIOD.toNanos();
+  }
+
+  void recordIdle() {
+    consecutiveLossCount = 0;
+  }
+
+  /**
+   * Returns whether to confirm the head before an attempt. A direct writer with competitors does so
+   * even after a win, because skipping the probe would let it win every race.
+   */
+  boolean needsProbe(LogPosition position) {
+    return position.sequence() != wonSequence
+        || (serverAddress.isEmpty() && contendedUntilNanos - scheduler.getNanoTime() > 0);
+  }
+
+  /** Returns the delay before the next attempt. A server holds many commits, and never waits. */
+  Duration drawBackoff() {
+    return serverAddress.isEmpty() && consecutiveLossCount > 1
+        ? scheduler.drawJitter(BACKOFF_PER_LOSS.multipliedBy(consecutiveLossCount - 1L))
+        : Duration.ZERO;
+  }
+
+  /** Returns whether {@code request} should go to the server that wrote the last object. */
+  boolean shouldRedirect(CommitRequest request, LogPosition position) {
+    String winner = position.writerAddress();
+    return request.getAcceptsRedirect()
+        && !winner.isEmpty()
+        && !winner.equals(serverAddress)
+        && !request.getUnreachableServersList().contains(winner)
+        && (consecutiveLossCount > 0
+            || Math.abs(scheduler.getWallTime().toEpochMilli() - position.timestampMs())
+                < ACTIVE_SERVER_PERIOD_MS);
+  }
+}

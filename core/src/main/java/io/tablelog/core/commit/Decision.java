@@ -1,0 +1,86 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.message.Accepted;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.Refusal;
+import java.util.concurrent.CompletableFuture;
+
+/** What one round does with a request. */
+sealed interface Decision {
+  /** The request has no answer in this round. */
+  enum Postponed implements Decision {
+    /** It needs work outside the loop. */
+    NEEDS_PREPARATION,
+    /** It can be checked only after this round's object has been created. */
+    NEEDS_NEXT_ROUND
+  }
+
+  /** An answer, which holds once the state that it rests on is durable and was the head. */
+  sealed interface Answer extends Decision {
+    /**
+     * Completes {@code future}.
+     *
+     * @param version the table version after the round
+     */
+    void deliver(CompletableFuture<CommitResponse> future, long version);
+  }
+
+  record Response(CommitResponse response) implements Answer {
+    @Override
+    public void deliver(CompletableFuture<CommitResponse> future, long version) {
+      future.complete(response);
+    }
+  }
+
+  record AcceptedControlRecord(long leaseId) implements Answer {
+    @Override
+    public void deliver(CompletableFuture<CommitResponse> future, long version) {
+      future.complete(wrap(Accepted.newBuilder().setVersion(version).setLeaseId(leaseId)));
+    }
+  }
+
+  record Invalid(RuntimeException failure) implements Answer {
+    @Override
+    public void deliver(CompletableFuture<CommitResponse> future, long version) {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  static Response accept(long version) {
+    return new Response(wrap(Accepted.newBuilder().setVersion(version)));
+  }
+
+  static Response refuse(Refusal refusal) {
+    return new Response(CommitResponse.newBuilder().setRefusal(refusal).build());
+  }
+
+  /** Answers {@code entry}, whose batch is already committed as {@code original}. */
+  static Response answerRepeatedBatch(Entry entry, BatchRecord original) {
+    String sourceId = entry.getSourceId();
+    if (sourceId.isEmpty()
+        || original.getSourceId().isEmpty()
+        || sourceId.equals(original.getSourceId())) {
+      return new Response(
+          wrap(Accepted.newBuilder().setVersion(original.getVersion()).setDuplicate(true)));
+    }
+    return refuse(
+        Refusals.create(
+                Refusal.Reason.SOURCE_MISMATCH,
+                "Batch %d of writerId=%s was committed as version %d with sourceId=%s, not sourceId=%s;"
+                    + " nothing was committed",
+                original.getKey().getBatchNumber(),
+                original.getKey().getWriterId(),
+                original.getVersion(),
+                original.getSourceId(),
+                sourceId)
+            .toBuilder()
+            .setVersion(original.getVersion())
+            .build());
+  }
+
+  private static CommitResponse wrap(Accepted.Builder accepted) {
+    return CommitResponse.newBuilder().setAccepted(accepted).build();
+  }
+}

@@ -1,0 +1,262 @@
+package io.tablelog.core.commit;
+
+import static io.tablelog.core.commit.Refusals.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ImmutableList;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.Retention;
+import io.tablelog.core.head.HeadProbe;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.TableState;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the checks whose cost grows with a transaction's size or age. They run outside the commit
+ * loop, which then checks only the entries that landed since.
+ */
+public final class HistoryChecker {
+  /** The outcome of checking a request against the log up to one object. */
+  record Result(long sequence, long version, @Nullable Refusal refusal) {}
+
+  private final LogFollower follower;
+  private final HeadProbe probe;
+  private final VersionResolver versions;
+  private final LogReader log;
+  private final PartStore parts;
+
+  public HistoryChecker(
+      LogFollower follower,
+      HeadProbe probe,
+      VersionResolver versions,
+      LogReader log,
+      PartStore parts) {
+    this.follower = follower;
+    this.probe = probe;
+    this.versions = versions;
+    this.log = log;
+    this.parts = parts;
+  }
+
+  /** Returns the conflict that already dooms a running transaction, if any. */
+  public CompletableFuture<Optional<Refusal>> findEarlyConflict(CommitRequest request) {
+    RequestValidator.validateFileSets(request.getRecord().getEntry().getData());
+    return LoadedCommit.load(request, parts)
+        .thenCombine(probe.confirm(), (commit, state) -> checkEarly(request, commit, state))
+        .thenCompose(refusal -> refusal);
+  }
+
+  /** Returns whether {@link #check} has anything to do for {@code commit}. */
+  static boolean isNeeded(LoadedCommit commit) {
+    return commit.record().hasRetain() || !commit.readSet().isEmpty();
+  }
+
+  /** Checks a request against the known state, continuing from {@code previous} if there is one. */
+  CompletableFuture<Result> check(
+      CommitRequest request, LoadedCommit commit, @Nullable Result previous) {
+    if (commit.record().hasRetain()) {
+      return checkRetention(commit.record().getRetain());
+    }
+    CompletableFuture<TableState> current =
+        follower.getState().getVersion() < request.getReadVersion()
+            ? probe.confirm()
+            : probe.open();
+    return current.thenCompose(
+        unused ->
+            follower.runWithRecovery(
+                state ->
+                    findRefusal(request, commit, state, previous)
+                        .thenApply(
+                            refusal ->
+                                new Result(
+                                    state.getSequence(),
+                                    state.getVersion(),
+                                    refusal.orElse(null)))));
+  }
+
+  private CompletableFuture<Optional<Refusal>> checkEarly(
+      CommitRequest request, LoadedCommit commit, TableState state) {
+    Refusal refusal = RecordRules.checkRunningTransaction(request.getRecord().getEntry(), state);
+    return refusal != null || !isNeeded(commit)
+        ? completedFuture(Optional.ofNullable(refusal))
+        : check(request, commit, null).thenApply(result -> Optional.ofNullable(result.refusal()));
+  }
+
+  private CompletableFuture<Result> checkRetention(Retention retention) {
+    return probe
+        .confirm()
+        .thenCompose(
+            state ->
+                LogSearch.findVersion(log, state.getSequence(), retention.getVersion())
+                    .thenApply(
+                        sequence -> {
+                          require(
+                              sequence <= state.getSequence()
+                                  && sequence == retention.getSequence(),
+                              "sequence=%d does not hold version=%d",
+                              retention.getSequence(),
+                              retention.getVersion());
+                          return new Result(state.getSequence(), state.getVersion(), null);
+                        }));
+  }
+
+  private CompletableFuture<Optional<Refusal>> findRefusal(
+      CommitRequest request, LoadedCommit commit, TableState state, @Nullable Result previous) {
+    long readVersion = request.getReadVersion();
+    Entry entry = commit.record().getEntry();
+    require(
+        readVersion >= entry.getBatch().getIncarnation() && readVersion <= state.getVersion(),
+        "readVersion=%d is not a version of incarnation=%d; the head is version %d",
+        readVersion,
+        entry.getBatch().getIncarnation(),
+        state.getVersion());
+    Refusal dropped =
+        RecordRules.checkIncarnation(entry.getBatch().getIncarnation(), state.getHeader());
+    if (dropped != null) {
+      return completedFuture(Optional.of(dropped));
+    }
+    if (previous != null) {
+      return findConflict(commit.readSet(), previous.version(), state);
+    }
+    // A conflict names the entry that removed a file, so it is the better explanation.
+    return findConflict(commit.readSet(), readVersion, state)
+        .thenCombine(
+            findMissingFile(commit, state), (conflict, missing) -> conflict.or(() -> missing))
+        .thenCompose(
+            refusal ->
+                refusal.isEmpty() && entry.getData().getKind() == DataChange.Kind.RESTORE
+                    ? checkRestore(commit, state)
+                    : completedFuture(refusal));
+  }
+
+  private CompletableFuture<Optional<Refusal>> findConflict(
+      ReadSet readSet, long afterVersion, TableState state) {
+    if (afterVersion == state.getVersion()) {
+      return completedFuture(Optional.empty());
+    }
+    AtomicReference<Refusal> conflict = new AtomicReference<>();
+    return LogSearch.findVersion(log, state.getSequence(), afterVersion + 1)
+        .thenComposeAsync(
+            firstSequence ->
+                log.visitRange(
+                    firstSequence,
+                    state.getSequence(),
+                    file -> checkObject(readSet, afterVersion, file, conflict)),
+            parts.getScheduler().getBackgroundExecutor())
+        .thenApply(unused -> Optional.ofNullable(conflict.get()));
+  }
+
+  /** Yields false after storing a conflict. */
+  private CompletableFuture<Boolean> checkObject(
+      ReadSet readSet, long afterVersion, LogFile file, AtomicReference<Refusal> conflict) {
+    Iterator<Entry> entries =
+        file.getEntries().stream().filter(entry -> entry.getVersion() > afterVersion).iterator();
+    return Futures.loop(
+            () -> {
+              if (!entries.hasNext()) {
+                return completedFuture(false);
+              }
+              Entry entry = entries.next();
+              return loadNeededFiles(readSet, entry.getData())
+                  .thenApply(
+                      files -> {
+                        Optional.ofNullable(readSet.findConflict(entry, files))
+                            .ifPresent(conflict::set);
+                        return conflict.get() == null;
+                      });
+            })
+        .thenApply(unused -> conflict.get() == null);
+  }
+
+  private CompletableFuture<ChangedFiles> loadNeededFiles(ReadSet readSet, DataChange change) {
+    return FileSets.load(change.getAdded(), parts, part -> readSet.needsPart(change, part, true))
+        .thenCombine(
+            FileSets.load(
+                change.getRemoved(), parts, part -> readSet.needsPart(change, part, false)),
+            ChangedFiles::new);
+  }
+
+  private static CompletableFuture<Optional<Refusal>> findMissingFile(
+      LoadedCommit commit, TableState state) {
+    List<DataFile> removed = ImmutableList.copyOf(commit.files().getRemoved());
+    if (removed.isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    return state
+        .files()
+        .findMissing(removed)
+        .thenApply(
+            missing ->
+                missing.stream()
+                    .findFirst()
+                    .map(
+                        file ->
+                            Refusals.create(
+                                    Refusal.Reason.FILE_NOT_LIVE,
+                                    "File %s cannot be removed: it is not in version %d",
+                                    file.getPath(),
+                                    state.getVersion())
+                                .toBuilder()
+                                .setFiles(FileList.of(List.of(file)).toBytes())
+                                .build()));
+  }
+
+  /** Checks that a restore yields exactly the files of its target version. */
+  private CompletableFuture<Optional<Refusal>> checkRestore(LoadedCommit commit, TableState state) {
+    DataChange change = commit.record().getEntry().getData();
+    long version = change.getRestoredVersion();
+    require(
+        version >= state.getHeader().getIncarnation() && version <= state.getVersion(),
+        "restoredVersion=%d is not a version of the current table, which has versions %d to %d",
+        version,
+        state.getHeader().getIncarnation(),
+        state.getVersion());
+    if (commit.damage() != null) {
+      return completedFuture(Optional.empty());
+    }
+    long digest =
+        state.getHeader().getFileDigest()
+            + change.getAdded().getDigest()
+            - change.getRemoved().getDigest();
+    CompletableFuture<Optional<Refusal>> verified =
+        versions.runAt(
+            version,
+            target ->
+                target
+                    .files()
+                    .findMissing(ImmutableList.copyOf(commit.files().getAdded()))
+                    .thenApply(
+                        missing -> {
+                          require(
+                              missing.isEmpty() && digest == target.header().getFileDigest(),
+                              "The restore does not yield the files of version=%d",
+                              version);
+                          return Optional.empty();
+                        }));
+    return Futures.recover(
+        verified,
+        ServiceException.class,
+        failure ->
+            failure.getCode() == ServiceException.Code.VERSION_UNAVAILABLE
+                ? completedFuture(Optional.of(RecordRules.refuseExpiredVersion(version)))
+                : CompletableFuture.failedFuture(failure));
+  }
+}

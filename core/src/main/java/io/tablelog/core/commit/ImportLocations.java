@@ -1,0 +1,15 @@
+package io.tablelog.core.commit;
+
+/** Compares the locations of imported directories and files. */
+final class ImportLocations {
+  private ImportLocations() {}
+
+  /** Returns whether {@code path} is {@code location} or lies under it. */
+  static boolean contains(String location, String path) {
+    return (path + "/").startsWith(location.endsWith("/") ? location : location + "/");
+  }
+
+  static boolean overlap(String first, String second) {
+    return contains(first, second) || contains(second, first);
+  }
+}

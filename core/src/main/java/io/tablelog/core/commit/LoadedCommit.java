@@ -1,0 +1,121 @@
+package io.tablelog.core.commit;
+
+import static io.tablelog.core.commit.Refusals.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.ConsumedUpload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request whose file lists have been read and verified.
+ *
+ * @param record the request's record, with the uploads that it consumes
+ * @param partitionFieldIds the partition fields of the added files, or null if there are none
+ * @param damage why a staged part could not be read. Cleanup deletes those of a closed lease.
+ */
+record LoadedCommit(
+    LogRecord record,
+    ChangedFiles files,
+    ReadSet readSet,
+    @Nullable List<Integer> partitionFieldIds,
+    @Nullable DamagedPartException damage) {
+
+  static CompletableFuture<LoadedCommit> load(CommitRequest request, PartStore parts) {
+    if (!request.getRecord().getEntry().hasData()) {
+      return completedFuture(
+          new LoadedCommit(
+              request.getRecord(),
+              ChangedFiles.NONE,
+              new ReadSet(request, ChangedFiles.NONE),
+              null,
+              null));
+    }
+    DataChange change = request.getRecord().getEntry().getData();
+    CompletableFuture<ChangedFiles> files =
+        FileSets.loadVerified(change.getAdded(), parts)
+            .thenCombine(FileSets.loadVerified(change.getRemoved(), parts), ChangedFiles::new);
+    if (!isStaged(request)) {
+      return files.thenApply(loaded -> create(request, loaded, null));
+    }
+    return Futures.recover(
+        files.thenApplyAsync(
+            loaded -> create(request, loaded, null), parts.getScheduler().getBackgroundExecutor()),
+        DamagedPartException.class,
+        damage -> completedFuture(create(request, ChangedFiles.NONE, damage)));
+  }
+
+  static boolean isStaged(CommitRequest request) {
+    DataChange change = request.getRecord().getEntry().getData();
+    return change.getAdded().getPartsCount() + change.getRemoved().getPartsCount() > 0;
+  }
+
+  private static LoadedCommit create(
+      CommitRequest request, ChangedFiles files, @Nullable DamagedPartException damage) {
+    LogRecord.Builder record = request.getRecord().toBuilder();
+    DataChange change = record.getEntry().getData();
+    record
+        .getEntryBuilder()
+        .getDataBuilder()
+        .clearUploads()
+        .addAllUploads(listUploads(change, files));
+    return new LoadedCommit(
+        record.build(), files, new ReadSet(request, files), findPartitionFieldIds(files), damage);
+  }
+
+  private static List<ConsumedUpload> listUploads(DataChange change, ChangedFiles files) {
+    Map<Upload, Long> keyDigests = new LinkedHashMap<>();
+    for (PartReference part : RequestValidator.listParts(change)) {
+      keyDigests.put(RequestValidator.parseMetadataKey(part), 0L);
+    }
+    for (DataFile file : files.getAdded()) {
+      String path = file.getPath();
+      if (change.getKind() == DataChange.Kind.IMPORT) {
+        require(
+            ImportLocations.contains(change.getImportLocation(), path) && !path.contains("/../"),
+            "path=%s is outside importLocation=%s",
+            path,
+            change.getImportLocation());
+      } else if (change.getKind() != DataChange.Kind.RESTORE) {
+        keyDigests.merge(
+            RequestValidator.parseKey(path, Upload.DATA_PREFIX), Upload.hashKey(path), Long::sum);
+      }
+    }
+    return keyDigests.entrySet().stream()
+        .map(
+            upload ->
+                ConsumedUpload.newBuilder()
+                    .setLeaseId(upload.getKey().leaseId())
+                    .setNumber(upload.getKey().number())
+                    .setDataKeyDigest(upload.getValue())
+                    .build())
+        .toList();
+  }
+
+  private static @Nullable List<Integer> findPartitionFieldIds(ChangedFiles files) {
+    List<Integer> fieldIds = null;
+    for (DataFile file : files.getAdded()) {
+      List<Integer> fileFieldIds = file.getPartition().getFieldIds();
+      require(
+          fieldIds == null || fieldIds.equals(fileFieldIds),
+          "The added files have different partition fields: %s and %s",
+          fieldIds,
+          fileFieldIds);
+      fieldIds = fileFieldIds;
+    }
+    return fieldIds;
+  }
+}

@@ -1,0 +1,32 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A request in the commit loop, with the results of the work done for it outside the loop. */
+final class PendingCommit {
+  final CommitRequest request;
+  final CompletableFuture<CommitResponse> response = new CompletableFuture<>();
+
+  @Nullable LoadedCommit loaded;
+  BatchTracker.@Nullable StoredLookup batchLookup;
+  HistoryChecker.@Nullable Result historyCheck;
+
+  /** Whether the head has been confirmed since the request arrived. */
+  boolean headConfirmed;
+
+  PendingCommit(CommitRequest request) {
+    this.request = request;
+  }
+
+  boolean hasBatch() {
+    return request.getRecord().hasEntry();
+  }
+
+  BatchKey getBatch() {
+    return request.getRecord().getEntry().getBatch();
+  }
+}

@@ -1,0 +1,155 @@
+package io.tablelog.core.commit;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction depends on, and the rules by which a later entry conflicts with it. */
+final class ReadSet {
+  private static final int MAXIMUM_REPORTED_FILE_COUNT = 8;
+
+  private final long readVersion;
+  private final boolean restores;
+  private final List<BoundPredicate> predicates;
+  private final Set<DataFile> removedFiles;
+  private final @Nullable Range<Partition> removedPartitions;
+
+  ReadSet(CommitRequest request, ChangedFiles files) {
+    readVersion = request.getReadVersion();
+    restores = request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE;
+    predicates =
+        restores
+            ? List.of(BoundPredicate.ALWAYS_TRUE)
+            : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
+    removedFiles = ImmutableSet.copyOf(files.getRemoved());
+    removedPartitions =
+        removedFiles.isEmpty()
+            ? null
+            : Range.encloseAll(Iterables.transform(removedFiles, DataFile::getPartition));
+  }
+
+  /** Returns whether no entry can conflict, as for a blind append. */
+  boolean isEmpty() {
+    return predicates.isEmpty() && removedFiles.isEmpty();
+  }
+
+  /** Returns whether a staged part of {@code change} must be read to decide on a conflict. */
+  boolean needsPart(DataChange change, PartReference part, boolean added) {
+    if (changesReadRows(change)
+        && predicates.stream().anyMatch(predicate -> FileSets.mayMatch(part, predicate))) {
+      return true;
+    }
+    return removedPartitions != null
+        && (!added || change.getKind() == DataChange.Kind.RESTORE)
+        && FileSets.mayContainPartitions(
+            part, removedPartitions.lowerEndpoint(), removedPartitions.upperEndpoint());
+  }
+
+  boolean needsAnyPart(DataChange change) {
+    return change.getAdded().getPartsList().stream().anyMatch(part -> needsPart(change, part, true))
+        || change.getRemoved().getPartsList().stream()
+            .anyMatch(part -> needsPart(change, part, false));
+  }
+
+  /**
+   * Returns the refusal that {@code entry}, which landed after the read version, causes.
+   *
+   * @param files the entry's inline files, and those of the parts that {@link #needsPart} selects
+   */
+  @Nullable Refusal findConflict(Entry entry, ChangedFiles files) {
+    if (entry.hasAlter()) {
+      return findDroppedColumn(entry);
+    }
+    // A restore counts as a removal, so that a refusal for a missing file can never be undone.
+    boolean readds = entry.getData().getKind() == DataChange.Kind.RESTORE;
+    if (!removedFiles.isEmpty()) {
+      Refusal refusal =
+          findFiles(
+              entry,
+              readds ? files.getAll() : files.getRemoved(),
+              removedFiles::contains,
+              "also removes");
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return changesReadRows(entry.getData())
+        ? findFiles(entry, files.getAll(), this::mayHaveRead, "may have read")
+        : null;
+  }
+
+  private boolean changesReadRows(DataChange change) {
+    return !predicates.isEmpty() && (restores || change.getKind() != DataChange.Kind.COMPACTION);
+  }
+
+  private boolean mayHaveRead(DataFile file) {
+    for (BoundPredicate predicate : predicates) {
+      if (predicate.mayMatch(file)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Refusal findFiles(
+      Entry entry, Iterable<DataFile> candidates, Predicate<DataFile> conflicts, String relation) {
+    DataFile first = Iterables.find(candidates, conflicts::test, null);
+    if (first == null) {
+      return null;
+    }
+    Iterable<DataFile> reported =
+        Iterables.limit(Iterables.filter(candidates, conflicts::test), MAXIMUM_REPORTED_FILE_COUNT);
+    return Refusals.create(
+            Refusal.Reason.CONFLICT,
+            "Version %d (%s by writerId=%s) changed file %s in partition %s, which this transaction"
+                + " %s, after readVersion=%d",
+            entry.getVersion(),
+            entry.getOperation(),
+            entry.getBatch().getWriterId(),
+            first.getPath(),
+            first.getPartition(),
+            relation,
+            readVersion)
+        .toBuilder()
+        .setVersion(entry.getVersion())
+        .setFiles(FileList.of(ImmutableSet.copyOf(reported)).toBytes())
+        .build();
+  }
+
+  private @Nullable Refusal findDroppedColumn(Entry entry) {
+    Schema schema = TableDefinition.fromProto(entry.getAlter().getDefinition()).getSchema();
+    for (BoundPredicate predicate : predicates) {
+      for (int fieldId : predicate.getFieldIds()) {
+        if (schema.findField(fieldId).isEmpty()) {
+          return Refusals.create(
+                  Refusal.Reason.CONFLICT,
+                  "Version %d dropped the column with fieldId=%d, which this transaction filtered on,"
+                      + " after readVersion=%d",
+                  entry.getVersion(),
+                  fieldId,
+                  readVersion)
+              .toBuilder()
+              .setVersion(entry.getVersion())
+              .build();
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,267 @@
+package io.tablelog.core.commit;
+
+import static io.tablelog.core.commit.Refusals.require;
+
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.AlterTable;
+import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.ConsumedUpload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.message.Refusal.Reason;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.core.state.StateTransition;
+import io.tablelog.core.state.TableState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a record may follow the header and leases. Each check returns a refusal or null,
+ * and throws a ServiceException or IllegalArgumentException for a malformed record.
+ */
+final class RecordRules {
+  private RecordRules() {}
+
+  static @Nullable Refusal check(LoadedCommit commit, StateTransition state, long headSequence) {
+    LogRecord record = commit.record();
+    return switch (record.getKindCase()) {
+      case ENTRY -> checkEntry(commit, state);
+      case OPEN_LEASE ->
+          record.getOpenLease().hasIncarnation()
+              ? checkIncarnation(record.getOpenLease().getIncarnation(), state.getHeader())
+              : null;
+      case RENEW_LEASE -> checkOpen(record.getRenewLease().getLeaseId(), state);
+      case MARK_LEASE ->
+          checkUnrenewed(
+              record.getMarkLease().getLeaseId(),
+              record.getMarkLease().getRenewalCount(),
+              false,
+              state);
+      case CLOSE_LEASE -> checkClose(record.getCloseLease(), state);
+      case PUBLISH_CHECKPOINT ->
+          checkPublication(record.getPublishCheckpoint(), state, headSequence);
+      case RETAIN -> checkRetention(record.getRetain(), state);
+      case RECORD_CLEANUP ->
+          checkProgress(record.getRecordCleanup(), state.getHeader(), headSequence);
+      case KIND_NOT_SET -> throw new IllegalArgumentException("The record has no kind");
+    };
+  }
+
+  /** Checks the table and the lease of a transaction that has not committed yet. */
+  static @Nullable Refusal checkRunningTransaction(Entry entry, TableState state) {
+    Refusal dropped = checkIncarnation(entry.getBatch().getIncarnation(), state.getHeader());
+    long leaseId = entry.getData().getTransactionLeaseId();
+    if (dropped != null || leaseId == 0 || state.getLeases().containsKey(leaseId)) {
+      return dropped;
+    }
+    return refuseClosedLease(leaseId, state.getHeader());
+  }
+
+  static @Nullable Refusal checkIncarnation(long incarnation, TableHeaderOrBuilder header) {
+    require(
+        incarnation > 0 && incarnation <= header.getIncarnation(),
+        "The table has no incarnation=%d",
+        incarnation);
+    return incarnation == header.getIncarnation() && header.hasDefinition()
+        ? null
+        : Refusals.create(
+            Reason.TABLE_DROPPED, "The table created in version %d has been dropped", incarnation);
+  }
+
+  static Refusal refuseExpiredVersion(long version) {
+    return Refusals.create(Reason.VERSION_EXPIRED, "version=%d is no longer retained", version);
+  }
+
+  private static @Nullable Refusal checkEntry(LoadedCommit commit, StateTransition state) {
+    Entry entry = commit.record().getEntry();
+    TableHeaderOrBuilder header = state.getHeader();
+    if (entry.hasCreate()) {
+      return checkCreate(entry.getBatch().getIncarnation(), header);
+    }
+    Refusal dropped = checkIncarnation(entry.getBatch().getIncarnation(), header);
+    if (dropped != null || entry.hasDrop()) {
+      return dropped;
+    }
+    return entry.hasAlter() ? checkAlter(entry.getAlter(), header) : checkDataChange(commit, state);
+  }
+
+  private static @Nullable Refusal checkCreate(long incarnation, TableHeaderOrBuilder header) {
+    require(incarnation <= header.getIncarnation(), "The table has no incarnation=%d", incarnation);
+    return incarnation == header.getIncarnation() && !header.hasDefinition()
+        ? null
+        : Refusals.create(
+                Reason.TABLE_EXISTS, "The table was created in version %d", header.getIncarnation())
+            .toBuilder()
+            .setVersion(header.getIncarnation())
+            .build();
+  }
+
+  private static @Nullable Refusal checkAlter(AlterTable alter, TableHeaderOrBuilder header) {
+    long baseVersion = alter.getBaseDefinitionVersion();
+    require(
+        baseVersion <= header.getDefinitionVersion(), "No definition has version=%d", baseVersion);
+    if (baseVersion != header.getDefinitionVersion()) {
+      return Refusals.create(
+              Reason.CONFLICT,
+              "Version %d replaced the definition of version %d",
+              header.getDefinitionVersion(),
+              baseVersion)
+          .toBuilder()
+          .setVersion(header.getDefinitionVersion())
+          .build();
+    }
+    TableDefinition.fromProto(alter.getDefinition())
+        .checkEvolutionFrom(TableDefinition.fromProto(header.getDefinition()));
+    return null;
+  }
+
+  private static @Nullable Refusal checkDataChange(LoadedCommit commit, StateTransition state) {
+    DataChange change = commit.record().getEntry().getData();
+    TableHeaderOrBuilder header = state.getHeader();
+    Refusal refusal =
+        change.getTransactionLeaseId() == 0
+            ? null
+            : checkOpen(change.getTransactionLeaseId(), state);
+    for (ConsumedUpload upload : change.getUploadsList()) {
+      refusal =
+          refusal != null
+              ? refusal
+              : checkUpload(new Upload(upload.getLeaseId(), upload.getNumber()), state);
+    }
+    if (refusal != null) {
+      return refusal;
+    }
+    require(commit.damage() == null, "A staged file list is unreadable: %s", commit.damage());
+    List<Integer> partitionFieldIds = header.getDefinition().getPartitionFieldIdsList();
+    require(
+        commit.partitionFieldIds() == null || partitionFieldIds.equals(commit.partitionFieldIds()),
+        "The added files have values for the partition fields %s, but the table has %s",
+        commit.partitionFieldIds(),
+        partitionFieldIds);
+    if (change.getKind() == DataChange.Kind.RESTORE
+        && change.getRestoredVersion() < header.getRetention().getVersion()) {
+      return refuseExpiredVersion(change.getRestoredVersion());
+    }
+    return change.getKind() == DataChange.Kind.IMPORT
+        ? checkImport(change.getImportLocation(), header)
+        : null;
+  }
+
+  private static @Nullable Refusal checkImport(String location, TableHeaderOrBuilder header) {
+    return header.getImportLocationsList().stream()
+        .filter(imported -> ImportLocations.overlap(imported, location))
+        .findFirst()
+        .map(
+            imported ->
+                Refusals.create(
+                    Reason.ALREADY_ADDED,
+                    "location=%s overlaps the earlier import of %s",
+                    location,
+                    imported))
+        .orElse(null);
+  }
+
+  private static @Nullable Refusal checkUpload(Upload upload, StateTransition state) {
+    Lease lease = state.findLease(upload.leaseId());
+    if (lease == null) {
+      return refuseClosedLease(upload.leaseId(), state.getHeader());
+    }
+    return ConsumedUploads.contains(lease, upload.number())
+        ? Refusals.create(
+            Reason.ALREADY_ADDED,
+            "Another commit has added files of upload=%d of leaseId=%d; write new files",
+            upload.number(),
+            upload.leaseId())
+        : null;
+  }
+
+  private static @Nullable Refusal checkOpen(long leaseId, StateTransition state) {
+    return state.findLease(leaseId) == null ? refuseClosedLease(leaseId, state.getHeader()) : null;
+  }
+
+  private static Refusal refuseClosedLease(long leaseId, TableHeaderOrBuilder header) {
+    require(
+        leaseId > 0 && leaseId <= header.getLastLeaseId(), "leaseId=%d was never opened", leaseId);
+    return Refusals.create(
+        Reason.LEASE_CLOSED,
+        "leaseId=%d is closed, so cleanup may have deleted its files; write them again",
+        leaseId);
+  }
+
+  private static @Nullable Refusal checkClose(CloseLease close, StateTransition state) {
+    return close.hasExpiredRenewalCount()
+        ? checkUnrenewed(close.getLeaseId(), close.getExpiredRenewalCount(), true, state)
+        : checkOpen(close.getLeaseId(), state);
+  }
+
+  private static @Nullable Refusal checkUnrenewed(
+      long leaseId, long renewalCount, boolean expectsMark, StateTransition state) {
+    Lease lease = state.findLease(leaseId);
+    if (lease == null) {
+      return refuseClosedLease(leaseId, state.getHeader());
+    }
+    boolean marked = lease.getMarkedSequence() != 0;
+    return lease.getRenewalCount() == renewalCount && (marked || !expectsMark)
+        ? null
+        : Refusals.create(
+            Reason.SUPERSEDED,
+            "leaseId=%d has renewalCount=%d and marked=%b",
+            leaseId,
+            lease.getRenewalCount(),
+            marked);
+  }
+
+  private static @Nullable Refusal checkPublication(
+      PublishCheckpoint publication, StateTransition state, long headSequence) {
+    long currentSequence = state.getHeader().getCheckpoint().getSequence();
+    if (!publication.getPrevious().equals(state.getHeader().getCheckpoint())) {
+      return Refusals.create(
+          Reason.SUPERSEDED, "The current checkpoint is at sequence=%d", currentSequence);
+    }
+    long sequence = publication.getCheckpoint().getSequence();
+    require(
+        sequence > currentSequence && sequence <= headSequence,
+        "A checkpoint needs a sequence from %d to %d, not %d",
+        currentSequence + 1,
+        headSequence,
+        sequence);
+    return checkUpload(
+        RequestValidator.parseMetadataKey(publication.getCheckpoint().getManifest()), state);
+  }
+
+  private static @Nullable Refusal checkRetention(Retention retention, StateTransition state) {
+    long currentVersion = state.getHeader().getRetention().getVersion();
+    if (retention.getVersion() <= currentVersion) {
+      return Refusals.create(
+          Reason.SUPERSEDED, "Retention already starts at version %d", currentVersion);
+    }
+    for (Lease lease : state.getLeases()) {
+      if (lease.hasPinnedVersion() && lease.getPinnedVersion() < retention.getVersion()) {
+        return Refusals.create(
+            Reason.SUPERSEDED,
+            "leaseId=%d pins version %d",
+            lease.getId(),
+            lease.getPinnedVersion());
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Refusal checkProgress(
+      CleanupProgress progress, TableHeaderOrBuilder header, long headSequence) {
+    require(
+        progress.getSweptSequence() <= headSequence
+            && progress.getDeletedThrough().getVersion() <= header.getRetention().getVersion()
+            && progress.getDeletedThrough().getSequence() <= header.getRetention().getSequence(),
+        "The cleanup progress is ahead of the log or of the retention decision");
+    return null;
+  }
+}

@@ -1,0 +1,153 @@
+package io.tablelog.core.commit;
+
+import static io.tablelog.core.commit.Refusals.require;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.PartReference;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Duration;
+
+/** The checks of a commit request that need neither the table state nor I/O. */
+final class RequestValidator {
+  private static final int MAXIMUM_RECORD_BYTE_COUNT = 2 << 20;
+  private static final long MAXIMUM_FILE_COUNT = 20_000_000;
+  private static final int MAXIMUM_TEXT_LENGTH = 1024;
+  private static final Duration MAXIMUM_LEASE_TIMEOUT = Duration.ofDays(90);
+  private static final Duration MAXIMUM_RESERVATION = Duration.ofMinutes(2);
+
+  private RequestValidator() {}
+
+  /** Throws a ServiceException or an IllegalArgumentException if {@code request} is malformed. */
+  static void validate(CommitRequest request) {
+    LogRecord record = request.getRecord();
+    require(
+        record.getSerializedSize() <= MAXIMUM_RECORD_BYTE_COUNT,
+        "The record has %d bytes, but the limit is %d",
+        record.getSerializedSize(),
+        MAXIMUM_RECORD_BYTE_COUNT);
+    switch (record.getKindCase()) {
+      case ENTRY -> validateEntry(record.getEntry());
+      case OPEN_LEASE -> validateOpenLease(record.getOpenLease());
+      case RENEW_LEASE -> validateRenewal(record.getRenewLease());
+      case PUBLISH_CHECKPOINT ->
+          parseMetadataKey(record.getPublishCheckpoint().getCheckpoint().getManifest());
+      case KIND_NOT_SET -> require(false, "The request has no record of a known kind");
+      case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP -> {}
+    }
+  }
+
+  /** Checks what must hold before a change's staged parts are read. */
+  static void validateFileSets(DataChange change) {
+    long addedCount = change.getAdded().getFileCount();
+    long removedCount = change.getRemoved().getFileCount();
+    require(
+        addedCount >= 0
+            && removedCount >= 0
+            && Math.max(addedCount, removedCount) <= MAXIMUM_FILE_COUNT,
+        "The commit adds %d and removes %d files, but the limit is %d each",
+        addedCount,
+        removedCount,
+        MAXIMUM_FILE_COUNT);
+    listParts(change).forEach(RequestValidator::parseMetadataKey);
+  }
+
+  static Iterable<PartReference> listParts(DataChange change) {
+    return Iterables.concat(change.getAdded().getPartsList(), change.getRemoved().getPartsList());
+  }
+
+  static Upload parseMetadataKey(PartReference part) {
+    return parseKey(part.getKey(), Upload.METADATA_PREFIX);
+  }
+
+  static Upload parseKey(String key, String prefix) {
+    return Upload.parse(key)
+        .filter(upload -> key.startsWith(prefix))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "path=%s is not of the form %s<lease>/<upload>/<name>".formatted(key, prefix)));
+  }
+
+  private static void validateEntry(Entry entry) {
+    require(!entry.getBatch().getWriterId().isEmpty(), "writerId must not be empty");
+    require(
+        entry.getBatch().getBatchNumber() >= 0,
+        "batchNumber=%d must not be negative",
+        entry.getBatch().getBatchNumber());
+    validateLength("writerId", entry.getBatch().getWriterId());
+    validateLength("sourceId", entry.getSourceId());
+    validateLength("operation", entry.getOperation());
+    validateLength("principal", entry.getPrincipal());
+    switch (entry.getChangeCase()) {
+      case DATA -> validateDataChange(entry.getData());
+      case CREATE -> {
+        var unused = TableDefinition.fromProto(entry.getCreate());
+      }
+      case CHANGE_NOT_SET -> require(false, "The entry has no change of a known kind");
+      case ALTER, DROP -> {}
+    }
+  }
+
+  private static void validateDataChange(DataChange change) {
+    validateFileSets(change);
+    validateLength("importLocation", change.getImportLocation());
+    switch (change.getKind()) {
+      case COMPACTION ->
+          require(
+              change.getAdded().getRowCount() == change.getRemoved().getRowCount(),
+              "A compaction must keep all rows, but it removes %d and adds %d",
+              change.getRemoved().getRowCount(),
+              change.getAdded().getRowCount());
+      case IMPORT ->
+          require(
+              change.getImportLocation().startsWith("/")
+                  || change.getImportLocation().contains("://"),
+              "importLocation=%s must be an absolute path or a URI",
+              change.getImportLocation());
+      case UNRECOGNIZED ->
+          require(false, "kind=%d of the change is unknown", change.getKindValue());
+      case WRITE, RESTORE -> {}
+    }
+  }
+
+  private static void validateOpenLease(OpenLease open) {
+    validateLength("owner", open.getOwner());
+    require(
+        open.getTimeoutMs() > 0 && open.getTimeoutMs() <= MAXIMUM_LEASE_TIMEOUT.toMillis(),
+        "The lease timeout of %d ms must be positive and at most %d days",
+        open.getTimeoutMs(),
+        MAXIMUM_LEASE_TIMEOUT.toDays());
+  }
+
+  private static void validateRenewal(RenewLease renewal) {
+    long durationMs = renewal.getReservation().getDurationMs();
+    require(
+        durationMs >= 0 && durationMs <= MAXIMUM_RESERVATION.toMillis(),
+        "The reservation of %d ms must last at most %d s",
+        durationMs,
+        MAXIMUM_RESERVATION.toSeconds());
+    if (durationMs > 0) {
+      var unused = BoundPredicate.fromProto(renewal.getReservation().getPredicate());
+    }
+    if (renewal.hasDeclaredPredicate()) {
+      var unused = BoundPredicate.fromProto(renewal.getDeclaredPredicate());
+    }
+  }
+
+  private static void validateLength(String name, String value) {
+    require(
+        value.length() <= MAXIMUM_TEXT_LENGTH,
+        "%s has %d characters, but the limit is %d",
+        name,
+        value.length(),
+        MAXIMUM_TEXT_LENGTH);
+  }
+}

@@ -1,0 +1,207 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.StateTransition;
+import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds one log object. Each request is checked against the table state plus the requests accepted
+ * before it. Does no I/O, and its time does not grow with the table or a request's age.
+ */
+final class Round {
+  private static final int FULL_BYTE_COUNT = 4 << 20;
+
+  /** A request checked further back than these limits is checked outside the loop again. */
+  private static final int MAXIMUM_UNCHECKED_ENTRY_COUNT = 8192;
+
+  private static final int MAXIMUM_UNCHECKED_OBJECT_COUNT = 256;
+
+  /** A holder usually commits long before its reservation ends. */
+  private static final long MAXIMUM_RETRY_AFTER_MS = 200;
+
+  private static final long MAXIMUM_CLOCK_CORRECTION_MS = 60_000;
+
+  private final TableState state;
+  private final BatchTracker batches;
+  private final Reservations reservations;
+  private final LogReader log;
+  private final StateTransition transition;
+  private final List<LogRecord> records = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<BatchKey, BatchRecord> acceptedBatches = new HashMap<>();
+  private int byteCount;
+
+  Round(
+      TableState state,
+      long wallTimeMs,
+      BatchTracker batches,
+      Reservations reservations,
+      LogReader log) {
+    this.state = state;
+    this.batches = batches;
+    this.reservations = reservations;
+    this.log = log;
+    long aheadMs = state.position().timestampMs() - wallTimeMs;
+    long timestampMs =
+        aheadMs > 0 && aheadMs <= MAXIMUM_CLOCK_CORRECTION_MS ? wallTimeMs + aheadMs : wallTimeMs;
+    transition = new StateTransition(state.control(), state.getSequence() + 1, timestampMs);
+    batches.advanceTo(state);
+    reservations.update(transition.getLeases());
+  }
+
+  boolean isEmpty() {
+    return records.isEmpty();
+  }
+
+  boolean isFull() {
+    return byteCount >= FULL_BYTE_COUNT;
+  }
+
+  LogObject buildObject(String attemptId, String writerAddress) {
+    return transition
+        .describe(LogObject.newBuilder())
+        .setAttemptId(attemptId)
+        .setPreviousChecksum(state.position().checksum())
+        .setWriterAddress(writerAddress)
+        .addAllRecords(records)
+        .build();
+  }
+
+  /** Decides a request, and adds its record to the object if it is accepted. */
+  Decision decide(PendingCommit pending) {
+    LoadedCommit commit = pending.loaded;
+    if (commit == null) {
+      return Postponed.NEEDS_PREPARATION;
+    }
+    Decision obstacle = checkBatch(pending);
+    if (obstacle == null) {
+      obstacle = checkRules(commit);
+    }
+    if (obstacle == null && HistoryChecker.isNeeded(commit)) {
+      obstacle = checkConflicts(commit.readSet(), pending.historyCheck);
+    }
+    if (obstacle == null) {
+      obstacle = checkReservations(commit);
+    }
+    return obstacle != null ? obstacle : accept(commit.record());
+  }
+
+  private @Nullable Decision checkBatch(PendingCommit pending) {
+    if (!pending.hasBatch()) {
+      return null;
+    }
+    BatchRecord original = acceptedBatches.get(pending.getBatch());
+    if (original == null) {
+      original = batches.findCommitted(pending.getBatch(), pending.batchLookup);
+    }
+    if (original != null) {
+      return Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original);
+    }
+    return batches.isExact(pending.getBatch(), pending.batchLookup)
+        ? null
+        : Postponed.NEEDS_PREPARATION;
+  }
+
+  private @Nullable Decision checkRules(LoadedCommit commit) {
+    try {
+      Refusal refusal = RecordRules.check(commit, transition, state.getSequence());
+      return refusal == null ? null : Decision.refuse(refusal);
+    } catch (ServiceException | IllegalArgumentException failure) {
+      return new Decision.Invalid(failure);
+    }
+  }
+
+  private @Nullable Decision checkConflicts(
+      ReadSet readSet, HistoryChecker.@Nullable Result checked) {
+    if (checked == null) {
+      return Postponed.NEEDS_PREPARATION;
+    }
+    if (checked.refusal() != null) {
+      return Decision.refuse(checked.refusal());
+    }
+    if (readSet.isEmpty()) {
+      return null;
+    }
+    if (state.getVersion() - checked.version() > MAXIMUM_UNCHECKED_ENTRY_COUNT
+        || state.getSequence() - checked.sequence() > MAXIMUM_UNCHECKED_OBJECT_COUNT) {
+      return Postponed.NEEDS_PREPARATION;
+    }
+    for (long sequence = checked.sequence() + 1; sequence <= state.getSequence(); sequence++) {
+      LogFile file = log.findCached(sequence);
+      Decision obstacle =
+          file == null
+              ? Postponed.NEEDS_PREPARATION
+              : checkEntries(readSet, file.getEntries(), Postponed.NEEDS_PREPARATION);
+      if (obstacle != null) {
+        return obstacle;
+      }
+    }
+    return checkEntries(readSet, entries, Postponed.NEEDS_NEXT_ROUND);
+  }
+
+  private static @Nullable Decision checkEntries(
+      ReadSet readSet, List<Entry> entries, Postponed ifStaged) {
+    for (Entry entry : entries) {
+      if (readSet.needsAnyPart(entry.getData())) {
+        return ifStaged;
+      }
+      Refusal conflict = readSet.findConflict(entry, ChangedFiles.decodeInline(entry.getData()));
+      if (conflict != null) {
+        return Decision.refuse(conflict);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Decision checkReservations(LoadedCommit commit) {
+    Duration delay = reservations.findDelay(commit);
+    return delay.isZero()
+        ? null
+        : new Decision.Response(
+            CommitResponse.newBuilder()
+                .setRetryAfterMs(Math.min(delay.toMillis() + 1, MAXIMUM_RETRY_AFTER_MS))
+                .build());
+  }
+
+  private Decision accept(LogRecord requested) {
+    if (!requested.hasEntry()) {
+      add(requested);
+      if (requested.getRenewLease().hasReservation()) {
+        reservations.update(transition.getLeases());
+      }
+      return new Decision.AcceptedControlRecord(
+          requested.hasOpenLease() ? transition.getHeader().getLastLeaseId() : 0);
+    }
+    Entry entry =
+        requested.getEntry().toBuilder()
+            .setVersion(transition.getHeader().getVersion() + 1)
+            .build();
+    add(LogRecord.newBuilder().setEntry(entry).build());
+    entries.add(entry);
+    acceptedBatches.put(entry.getBatch(), TableVersion.createBatchRecord(entry));
+    return Decision.accept(entry.getVersion());
+  }
+
+  private void add(LogRecord record) {
+    transition.apply(record);
+    records.add(record);
+    byteCount += record.getSerializedSize();
+  }
+}

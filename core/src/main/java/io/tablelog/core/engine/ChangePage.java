@@ -1,0 +1,118 @@
+package io.tablelog.core.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.TableState;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one page of entries from the log. Entries stay readable after retention. */
+final class ChangePage {
+  private static final int FULL_BYTE_COUNT = 2 << 20;
+  private static final int MAXIMUM_OBJECT_COUNT = 1024;
+
+  private final ChangesRequest request;
+  private final @Nullable BoundPredicate predicate;
+  private final ChangesResponse.Builder response = ChangesResponse.newBuilder();
+  private int byteCount;
+
+  private ChangePage(ChangesRequest request) {
+    this.request = request;
+    this.predicate =
+        request.hasPredicate() ? BoundPredicate.fromProto(request.getPredicate()) : null;
+    response.setThroughVersion(request.getAfterVersion());
+  }
+
+  static CompletableFuture<ChangesResponse> read(
+      ChangesRequest request, TableState head, LogReader log) {
+    long afterVersion = request.getAfterVersion();
+    long throughVersion = request.getThroughVersion();
+    if (afterVersion < 0 || afterVersion > throughVersion || throughVersion > head.getVersion()) {
+      throw new ServiceException(
+          ServiceException.Code.VERSION_UNAVAILABLE,
+          "The versions after %d through %d are not a range within the log, which ends at version %d"
+              .formatted(afterVersion, throughVersion, head.getVersion()));
+    }
+    ChangePage page = new ChangePage(request);
+    if (afterVersion == throughVersion) {
+      return completedFuture(page.response.build());
+    }
+    return LogSearch.findVersion(log, head.getSequence(), afterVersion + 1)
+        .thenCompose(
+            first -> {
+              // Most objects hold an entry, so a short range is not read far past its end.
+              long objectCount =
+                  Math.min(MAXIMUM_OBJECT_COUNT, 2 * (throughVersion - afterVersion) - 1);
+              return log.visitRange(
+                  first,
+                  Math.min(head.getSequence(), first + objectCount - 1),
+                  file -> completedFuture(page.addEntries(file)));
+            })
+        .thenApply(unused -> page.response.build());
+  }
+
+  /** Returns whether the page needs more objects. */
+  private boolean addEntries(LogFile file) {
+    for (Entry entry : file.getEntries()) {
+      if (entry.getVersion() > request.getAfterVersion() && !isComplete()) {
+        Entry selected = predicate != null && entry.hasData() ? filter(entry, predicate) : entry;
+        if (selected != null) {
+          byteCount += selected.getSerializedSize();
+          response.addEntries(
+              TimestampedEntry.newBuilder()
+                  .setEntry(selected)
+                  .setTimestampMs(file.body().getTimestampMs())
+                  .setLogSequence(file.getSequence()));
+        }
+        response.setThroughVersion(entry.getVersion());
+      }
+    }
+    return !isComplete();
+  }
+
+  private boolean isComplete() {
+    return byteCount >= FULL_BYTE_COUNT
+        || response.getThroughVersion() == request.getThroughVersion();
+  }
+
+  private static @Nullable Entry filter(Entry entry, BoundPredicate predicate) {
+    FileSet added = filter(entry.getData().getAdded(), predicate);
+    FileSet removed = filter(entry.getData().getRemoved(), predicate);
+    DataChange.Builder change = entry.getData().toBuilder().setAdded(added).setRemoved(removed);
+    return isEmpty(added) && isEmpty(removed) ? null : entry.toBuilder().setData(change).build();
+  }
+
+  /** Keeps the totals of the whole set. */
+  private static FileSet filter(FileSet files, BoundPredicate predicate) {
+    return files.toBuilder()
+        .setInlineFiles(
+            FileList.of(
+                    FileList.fromBytes(files.getInlineFiles()).stream()
+                        .filter(predicate::mayMatch)
+                        .toList())
+                .toBytes())
+        .clearParts()
+        .addAllParts(
+            files.getPartsList().stream()
+                .filter(part -> FileSets.mayMatch(part, predicate))
+                .toList())
+        .build();
+  }
+
+  private static boolean isEmpty(FileSet files) {
+    return files.getInlineFiles().isEmpty() && files.getPartsCount() == 0;
+  }
+}

@@ -1,0 +1,198 @@
+package io.tablelog.core.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.checkpoint.CheckpointWriter;
+import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.log.LogHint;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.TableState;
+import io.tablelog.storage.StorageException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a table needs a checkpoint, and writes it beside the commit loop. Thread-safe. */
+final class Checkpointer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+  private static final String LEASE_OWNER = "checkpoint";
+  private static final Duration DELAY_AFTER_FAILURE = Duration.ofSeconds(5);
+
+  private final LogFollower follower;
+  private final StateLoader loader;
+  private final PartStore parts;
+  private final EngineSettings settings;
+  private final Scheduler scheduler;
+  private final Function<LogRecord, CompletableFuture<CommitResponse>> committer;
+
+  /** The running or last attempt. It never fails. */
+  private CompletableFuture<Void> attempt = completedFuture(null);
+
+  private long nextAttemptNanos;
+
+  Checkpointer(
+      LogFollower follower,
+      StateLoader loader,
+      PartStore parts,
+      EngineSettings settings,
+      Function<LogRecord, CompletableFuture<CommitResponse>> committer) {
+    this.follower = follower;
+    this.loader = loader;
+    this.parts = parts;
+    this.settings = settings;
+    this.scheduler = parts.getScheduler();
+    this.committer = committer;
+    this.nextAttemptNanos = scheduler.getNanoTime();
+  }
+
+  /** Starts a checkpoint if the tail is long or the current checkpoint is damaged. */
+  synchronized void startIfDue() {
+    TableState state = follower.getState();
+    if (attempt.isDone()
+        && scheduler.getNanoTime() - nextAttemptNanos >= 0
+        && isDue(state)
+        && !hasEarlierWriter(state, Long.MAX_VALUE)) {
+      var unused = start(true);
+    }
+  }
+
+  /** Writes a checkpoint of the head. Yields false if another writer published one first. */
+  synchronized CompletableFuture<Boolean> write() {
+    return start(false);
+  }
+
+  /** Returns a future that completes when the running checkpoint, if any, has ended. */
+  synchronized CompletableFuture<Void> awaitIdle() {
+    return attempt;
+  }
+
+  private CompletableFuture<Boolean> start(boolean automatic) {
+    CompletableFuture<Boolean> published =
+        attempt
+            .thenComposeAsync(unused -> openLease(), scheduler)
+            .thenCompose(leaseId -> writeUnderLease(leaseId, automatic));
+    attempt =
+        published.handle(
+            (result, failure) -> {
+              if (failure != null) {
+                recordFailure(Futures.unwrap(failure));
+              }
+              return null;
+            });
+    return published;
+  }
+
+  private synchronized void recordFailure(Throwable failure) {
+    nextAttemptNanos = scheduler.getNanoTime() + DELAY_AFTER_FAILURE.toNanos();
+    LOGGER.warn(
+        "A checkpoint of {} failed: {}",
+        parts.getObjectStore().getLocation(""),
+        failure.toString());
+  }
+
+  private boolean isDue(TableState state) {
+    if (!state.hasCurrentBase()) {
+      return loader.isDamaged(state.getHeader().getCheckpoint());
+    }
+    return state.getSequence() - state.base().getSequence() >= settings.checkpointObjectCount()
+        || state.tail().getByteCount() >= settings.checkpointByteCount();
+  }
+
+  /** Returns whether another process seems to be writing a checkpoint under an older lease. */
+  private boolean hasEarlierWriter(TableState state, long leaseId) {
+    for (Lease lease : state.getLeases().headMap(leaseId).values()) {
+      if (lease.getOwner().equals(LEASE_OWNER)
+          && state.getSequence() - lease.getRenewedSequence() < settings.checkpointObjectCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CompletableFuture<Long> openLease() {
+    OpenLease.Builder lease =
+        OpenLease.newBuilder()
+            .setOwner(LEASE_OWNER)
+            .setTimeoutMs(settings.checkpointLeaseTimeout().toMillis());
+    return committer
+        .apply(LogRecord.newBuilder().setOpenLease(lease).build())
+        .thenApply(response -> response.getAccepted().getLeaseId());
+  }
+
+  private CompletableFuture<Boolean> writeUnderLease(long leaseId, boolean automatic) {
+    AtomicLong uploadNumber = new AtomicLong();
+    CompletableFuture<Boolean> published =
+        follower
+            .rebaseOnCheckpoint()
+            .thenCompose(
+                unused ->
+                    automatic
+                            && (!isDue(follower.getState())
+                                || hasEarlierWriter(follower.getState(), leaseId))
+                        ? completedFuture(false)
+                        : follower
+                            // A repeated attempt takes a new upload, so that cleanup finds the
+                            // first one's parts.
+                            .runWithRecovery(
+                                state ->
+                                    writeParts(
+                                        state, new Upload(leaseId, uploadNumber.incrementAndGet())))
+                            .thenCompose(this::publish));
+    renewUntilDone(leaseId, published);
+    return published
+        .handle((result, failure) -> Boolean.TRUE.equals(result))
+        .thenCompose(
+            closed -> closed ? published : releaseLease(leaseId).thenCompose(unused -> published));
+  }
+
+  private CompletableFuture<PublishCheckpoint> writeParts(TableState state, Upload upload) {
+    if (!state.hasCurrentBase() && !loader.isDamaged(state.getHeader().getCheckpoint())) {
+      throw new StorageException("The current checkpoint has not been loaded yet", true);
+    }
+    return CheckpointWriter.write(state, new PartWriter(parts, upload));
+  }
+
+  private CompletableFuture<Boolean> publish(PublishCheckpoint publication) {
+    return committer
+        .apply(LogRecord.newBuilder().setPublishCheckpoint(publication).build())
+        .thenCompose(
+            response ->
+                response.hasAccepted()
+                    ? LogHint.write(parts.getObjectStore(), follower.getState().getSequence())
+                        .thenCombine(follower.rebaseOnCheckpoint(), (written, rebased) -> true)
+                    : completedFuture(false));
+  }
+
+  private CompletableFuture<CommitResponse> releaseLease(long leaseId) {
+    return committer.apply(
+        LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(leaseId)).build());
+  }
+
+  private void renewUntilDone(long leaseId, CompletableFuture<Boolean> work) {
+    LogRecord renewal =
+        LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(leaseId)).build();
+    Scheduler.Cancellable timer =
+        scheduler.schedule(
+            settings.checkpointLeaseTimeout().dividedBy(4),
+            () -> {
+              var unused = committer.apply(renewal);
+              renewUntilDone(leaseId, work);
+            });
+    Futures.observe(work, result -> timer.cancel(), failure -> timer.cancel());
+  }
+}

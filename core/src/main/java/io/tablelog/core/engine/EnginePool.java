@@ -1,0 +1,114 @@
+package io.tablelog.core.engine;
+
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ConflictResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.HedgingObjectStore;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableService;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the tables of one warehouse. Engines are created on first use and discarded when idle, so
+ * an idle table costs no requests and no memory outside the shared caches. Thread-safe.
+ */
+public final class EnginePool implements TableService {
+  private final ObjectStore store;
+  private final EngineResources resources;
+  private final Map<String, TableEngine> engines = new ConcurrentSkipListMap<>();
+  private Scheduler.@Nullable Cancellable evictionTimer;
+
+  /** Creates a pool over {@code warehouse}, to which it adds retries and hedging. */
+  public EnginePool(ObjectStore warehouse, Scheduler scheduler, EngineSettings settings) {
+    this.store = new HedgingObjectStore(warehouse, scheduler);
+    this.resources = EngineResources.create(settings, scheduler);
+  }
+
+  /** Returns the engine of {@code table}, which need not exist. Does no I/O. */
+  public TableEngine getEngine(String table) {
+    TableEngine engine = engines.get(table);
+    return engine != null ? engine : addEngine(TableNames.validate(table));
+  }
+
+  /** Returns the engines in memory, by table name. */
+  public List<TableEngine> listEngines() {
+    return List.copyOf(engines.values());
+  }
+
+  /** Returns the warehouse's store, with retries and hedging. */
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  public PartCache getPartCache() {
+    return resources.partCache();
+  }
+
+  /** Discards all engines, and completes when their running checkpoints have ended. */
+  public synchronized CompletableFuture<Void> shutDown() {
+    if (evictionTimer != null) {
+      evictionTimer.cancel();
+      evictionTimer = null;
+    }
+    List<CompletableFuture<Void>> checkpoints =
+        engines.values().stream().map(TableEngine::awaitCheckpoint).toList();
+    engines.clear();
+    return Futures.collect(checkpoints).thenRun(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    return Futures.call(() -> getEngine(request.getTable()).commit(request));
+  }
+
+  @Override
+  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+    return Futures.call(() -> getEngine(request.getTable()).checkConflicts(request));
+  }
+
+  @Override
+  public CompletableFuture<ReadResponse> read(ReadRequest request) {
+    return Futures.call(() -> getEngine(request.getTable()).read(request));
+  }
+
+  @Override
+  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+    return Futures.call(() -> getEngine(request.getTable()).readChanges(request));
+  }
+
+  private synchronized TableEngine addEngine(String table) {
+    if (evictionTimer == null) {
+      scheduleEviction();
+    }
+    return engines.computeIfAbsent(
+        table, name -> new TableEngine(name, new PrefixedObjectStore(store, name), resources));
+  }
+
+  private void scheduleEviction() {
+    evictionTimer =
+        resources
+            .scheduler()
+            .schedule(resources.settings().idleTimeout().dividedBy(4), this::evictIdleEngines);
+  }
+
+  private synchronized void evictIdleEngines() {
+    engines.values().removeIf(engine -> engine.isIdleFor(resources.settings().idleTimeout()));
+    evictionTimer = null;
+    if (!engines.isEmpty()) {
+      scheduleEviction();
+    }
+  }
+}

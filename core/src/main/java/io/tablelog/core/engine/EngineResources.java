@@ -1,0 +1,28 @@
+package io.tablelog.core.engine;
+
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.StoreProbe;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.runtime.Scheduler;
+
+/** What the engines of one pool share. */
+record EngineResources(
+    EngineSettings settings,
+    Scheduler scheduler,
+    PartCache partCache,
+    LogCache logCache,
+    StoreProbe storeProbe) {
+
+  /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
+  private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
+
+  static EngineResources create(EngineSettings settings, Scheduler scheduler) {
+    long logByteCount = Math.min(settings.cacheByteCount() / 8, MAXIMUM_LOG_CACHE_BYTE_COUNT);
+    return new EngineResources(
+        settings,
+        scheduler,
+        new PartCache(settings.cacheByteCount() - logByteCount),
+        new LogCache(logByteCount),
+        new StoreProbe());
+  }
+}

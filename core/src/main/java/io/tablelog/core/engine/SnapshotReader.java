@@ -1,0 +1,172 @@
+package io.tablelog.core.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.head.HeadProbe;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers read requests. Reads never block commits. */
+final class SnapshotReader {
+  private static final int PAGE_BYTE_COUNT = 2 << 20;
+
+  /** A fixed version never changes; this bounds only how late its expiry is noticed. */
+  private static final Duration RETENTION_STALENESS = Duration.ofSeconds(10);
+
+  private final LogFollower follower;
+  private final HeadProbe probe;
+  private final VersionResolver versions;
+  private final LogReader log;
+
+  SnapshotReader(LogFollower follower, HeadProbe probe, VersionResolver versions, LogReader log) {
+    this.follower = follower;
+    this.probe = probe;
+    this.versions = versions;
+    this.log = log;
+  }
+
+  CompletableFuture<ReadResponse> read(ReadRequest request) {
+    if (!request.getResumeToken().isEmpty() && !request.hasVersion()) {
+      throw new IllegalArgumentException("resumeToken requires the version of the first page");
+    }
+    Optional<BoundPredicate> predicate =
+        request.hasPredicate()
+            ? Optional.of(BoundPredicate.fromProto(request.getPredicate()))
+            : Optional.empty();
+    return switch (request.getSelectorCase()) {
+      case SELECTOR_NOT_SET -> probe.confirm().thenCompose(state -> readHead(request, predicate));
+      case MAX_STALENESS_MS ->
+          reachVersion(request.getMinimumVersion(), Duration.ofMillis(request.getMaxStalenessMs()))
+              .thenCompose(state -> readHead(request, predicate));
+      case VERSION ->
+          reachVersion(request.getVersion(), RETENTION_STALENESS)
+              .thenCompose(state -> readVersion(request, predicate, request.getVersion()));
+      case TIMESTAMP_MS ->
+          findVersionAt(request.getTimestampMs())
+              .thenCompose(version -> readVersion(request, predicate, version));
+    };
+  }
+
+  /** Returns a recent state that has {@code version}, or else the confirmed head. */
+  CompletableFuture<TableState> reachVersion(long version, Duration maxStaleness) {
+    TableState state = follower.findState();
+    return state == null || state.getVersion() < version
+        ? probe.confirm()
+        : probe.confirmWithin(maxStaleness);
+  }
+
+  private CompletableFuture<Long> findVersionAt(long timestampMs) {
+    return probe
+        .confirm()
+        .thenCompose(
+            state ->
+                LogSearch.findFirst(
+                    log, state.getSequence(), object -> object.getTimestampMs() > timestampMs))
+        .thenCompose(
+            laterSequence -> {
+              if (laterSequence == 1) {
+                throw new ServiceException(
+                    ServiceException.Code.VERSION_UNAVAILABLE,
+                    "The table has no version at or before " + Instant.ofEpochMilli(timestampMs));
+              }
+              return log.read(laterSequence - 1);
+            })
+        .thenApply(file -> file.body().getVersion());
+  }
+
+  private CompletableFuture<ReadResponse> readHead(
+      ReadRequest request, Optional<BoundPredicate> predicate) {
+    return follower.runWithRecovery(
+        state -> {
+          if (state.getVersion() < request.getMinimumVersion()) {
+            throw new ServiceException(
+                ServiceException.Code.INTERNAL,
+                "The log ends at version %d, but the client has seen version %d; the store has lost log objects"
+                    .formatted(state.getVersion(), request.getMinimumVersion()));
+          }
+          return readPage(request, predicate, state.toVersion())
+              .thenCompose(page -> addHeadFields(request, state, page));
+        });
+  }
+
+  private CompletableFuture<ReadResponse> readVersion(
+      ReadRequest request, Optional<BoundPredicate> predicate, long version) {
+    return versions
+        .runAt(version, target -> readPage(request, predicate, target))
+        .thenCompose(
+            page -> follower.runWithRecovery(state -> addHeadFields(request, state, page)));
+  }
+
+  private static CompletableFuture<ReadResponse.Builder> readPage(
+      ReadRequest request, Optional<BoundPredicate> predicate, TableVersion version) {
+    TableHeader header = version.header();
+    ReadResponse.Builder response =
+        ReadResponse.newBuilder()
+            .setVersion(header.getVersion())
+            .setTimestampMs(header.getVersionTimestampMs())
+            .setExists(header.hasDefinition())
+            .setIncarnation(header.getIncarnation())
+            .setDefinitionVersion(header.getDefinitionVersion())
+            .setFileCount(header.getFileCount())
+            .setRowCount(header.getRowCount())
+            .setByteCount(header.getByteCount());
+    if (header.hasDefinition()
+        && header.getDefinitionVersion() != request.getKnownDefinitionVersion()) {
+      response.setDefinition(header.getDefinition());
+    }
+    return predicate.isEmpty()
+        ? completedFuture(response)
+        : version
+            .files()
+            .scan(predicate.get(), request.getResumeToken(), PAGE_BYTE_COUNT)
+            .thenApply(
+                page ->
+                    response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
+  }
+
+  private static CompletableFuture<ReadResponse> addHeadFields(
+      ReadRequest request, TableState state, ReadResponse.Builder response) {
+    response
+        .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
+        .setLogSequence(state.getSequence())
+        .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
+    if (request.getIncludesLeases()) {
+      response.clearLeases().addAllLeases(state.getLeases().values());
+    }
+    if (!request.hasBatch()) {
+      return completedFuture(response.build());
+    }
+    return findBatch(state, request.getBatch())
+        .thenApply(batch -> batch.map(response::setBatch).orElse(response).build());
+  }
+
+  private static CompletableFuture<Optional<BatchRecord>> findBatch(
+      TableState state, BatchKey key) {
+    Optional<BatchRecord> recent =
+        state.tail().listBatchesAfter(0).stream()
+            .filter(batch -> batch.getKey().equals(key))
+            .findFirst();
+    return recent.isPresent()
+        ? completedFuture(recent)
+        : state
+            .base()
+            .batches()
+            .lookup(key)
+            .thenApply(lookup -> Optional.ofNullable(lookup.record()));
+  }
+}

@@ -1,0 +1,267 @@
+package io.tablelog.core.engine;
+
+import com.google.common.primitives.Ints;
+import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.commit.CommitLoop;
+import io.tablelog.core.commit.CommitPreparer;
+import io.tablelog.core.commit.HistoryChecker;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.head.HeadProbe;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogWriter;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ConflictResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableService;
+import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Serves one table. It holds nothing that the store lacks, so any number of engines may serve the
+ * same table, and one may be discarded at any time. Thread-safe. Futures fail with {@link
+ * ServiceException}.
+ */
+public final class TableEngine implements TableService {
+  /** Estimates of the heap that a waiting request uses. */
+  private static final long BYTES_PER_REQUEST = 2048;
+
+  private static final long BYTES_PER_CHANGED_FILE = 256;
+  private static final long MINIMUM_QUEUE_BYTE_COUNT = 64 << 20;
+
+  private final String name;
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final PartStore parts;
+  private final LogReader log;
+  private final StateLoader loader;
+  private final LogFollower follower;
+  private final HeadProbe probe;
+  private final VersionResolver versions;
+  private final HistoryChecker history;
+  private final CommitLoop commitLoop;
+  private final Checkpointer checkpointer;
+  private final SnapshotReader reader;
+  private final boolean server;
+  private final long maximumQueuedByteCount;
+  private final AtomicLong queuedByteCount = new AtomicLong();
+  private volatile long lastUseNanos;
+
+  TableEngine(String name, ObjectStore store, EngineResources resources) {
+    this.name = name;
+    this.store = store;
+    EngineSettings settings = resources.settings();
+    scheduler = resources.scheduler();
+    parts = new PartStore(store, resources.partCache(), scheduler);
+    log = new LogReader(name, store, resources.logCache());
+    loader = new StateLoader(log, parts);
+    follower = new LogFollower(store, log, loader);
+    probe = new HeadProbe(follower, scheduler);
+    versions = new VersionResolver(follower, probe, log, loader);
+    history = new HistoryChecker(follower, probe, versions, log, parts);
+    reader = new SnapshotReader(follower, probe, versions, log);
+    checkpointer = new Checkpointer(follower, loader, parts, settings, this::commitRecord);
+    commitLoop =
+        new CommitLoop(
+            follower,
+            probe,
+            log,
+            new LogWriter(store, log, resources.storeProbe()),
+            new CommitPreparer(follower, history, parts),
+            scheduler,
+            settings.serverAddress(),
+            checkpointer::startIfDue);
+    server = !settings.serverAddress().isEmpty();
+    maximumQueuedByteCount = Math.max(MINIMUM_QUEUE_BYTE_COUNT, settings.cacheByteCount() / 4);
+    lastUseNanos = scheduler.getNanoTime();
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    return serve(estimateByteCount(request), () -> commitLoop.submit(request));
+  }
+
+  @Override
+  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+    return serve(estimateByteCount(request), () -> history.findEarlyConflict(request))
+        .thenApply(
+            refusal ->
+                refusal
+                    .map(found -> ConflictResponse.newBuilder().setRefusal(found).build())
+                    .orElse(ConflictResponse.getDefaultInstance()));
+  }
+
+  @Override
+  public CompletableFuture<ReadResponse> read(ReadRequest request) {
+    return serve(
+        BYTES_PER_REQUEST,
+        () -> reader.read(request).whenComplete((response, failure) -> repairCheckpoint()));
+  }
+
+  @Override
+  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+    return serve(
+        BYTES_PER_REQUEST,
+        () ->
+            reader
+                .reachVersion(request.getThroughVersion(), ChronoUnit.FOREVER.getDuration())
+                .thenComposeAsync(
+                    state -> ChangePage.read(request, state, log),
+                    scheduler.getBackgroundExecutor()));
+  }
+
+  /** Returns a state that includes every log object created before this call. */
+  public CompletableFuture<TableState> confirmHead() {
+    return serve(BYTES_PER_REQUEST, probe::confirm);
+  }
+
+  /** Returns the newest state in memory, without I/O, or empty if the table is not loaded. */
+  public Optional<TableState> findState() {
+    return Optional.ofNullable(follower.findState());
+  }
+
+  /** Runs {@code operation} on a retained version, and again if it meets a damaged checkpoint. */
+  public <T> CompletableFuture<T> runAtVersion(
+      long version, Function<TableVersion, CompletableFuture<T>> operation) {
+    return serve(
+        BYTES_PER_REQUEST,
+        () ->
+            reader
+                .reachVersion(version, ChronoUnit.FOREVER.getDuration())
+                .thenCompose(state -> versions.runAt(version, operation)));
+  }
+
+  /** Loads the whole file index into the cache. */
+  public CompletableFuture<Void> loadIndex() {
+    return serve(
+        BYTES_PER_REQUEST,
+        () ->
+            probe
+                .open()
+                .thenCompose(unused -> follower.runWithRecovery(state -> state.files().loadAll())));
+  }
+
+  /** Writes a checkpoint of the head. Yields false if another writer published one first. */
+  public CompletableFuture<Boolean> writeCheckpoint() {
+    return serve(BYTES_PER_REQUEST, checkpointer::write);
+  }
+
+  /** Returns a future that completes when the running checkpoint, if any, has ended. */
+  public CompletableFuture<Void> awaitCheckpoint() {
+    return checkpointer.awaitIdle();
+  }
+
+  /**
+   * Reads the whole log and file index from the store, bypassing the caches, and lists all data
+   * files. Imported files are not checked.
+   */
+  public CompletableFuture<Verification> verify() {
+    return serve(BYTES_PER_REQUEST, () -> new TableVerifier(name, store, scheduler).verify());
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the store at the table's root, which retries and hedges. */
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  public PartStore getParts() {
+    return parts;
+  }
+
+  public LogReader getLog() {
+    return log;
+  }
+
+  boolean isIdleFor(Duration timeout) {
+    return queuedByteCount.get() == 0
+        && awaitCheckpoint().isDone()
+        && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
+  }
+
+  private CompletableFuture<CommitResponse> commitRecord(LogRecord record) {
+    return commitLoop.submit(CommitRequest.newBuilder().setTable(name).setRecord(record).build());
+  }
+
+  /**
+   * A server that only reads may be the one that finds damage, while the committer's cache hides
+   * it.
+   */
+  private void repairCheckpoint() {
+    TableState state = follower.findState();
+    if (server && state != null && loader.isDamaged(state.getHeader().getCheckpoint())) {
+      checkpointer.startIfDue();
+    }
+  }
+
+  private <T> CompletableFuture<T> serve(long byteCount, Supplier<CompletableFuture<T>> operation) {
+    lastUseNanos = scheduler.getNanoTime();
+    // A large request may take only half of the queue, which leaves room for appends and plans.
+    long limit =
+        byteCount > MINIMUM_QUEUE_BYTE_COUNT / 64
+            ? maximumQueuedByteCount / 2
+            : maximumQueuedByteCount;
+    long charge = Math.min(byteCount, maximumQueuedByteCount / 4);
+    if (queuedByteCount.addAndGet(charge) > limit) {
+      queuedByteCount.addAndGet(-charge);
+      return CompletableFuture.failedFuture(
+          new ServiceException(Code.OVERLOADED, "The request queue of table=" + name + " is full"));
+    }
+    return Futures.call(operation)
+        .handle(
+            (result, failure) -> {
+              queuedByteCount.addAndGet(-charge);
+              if (failure != null) {
+                throw translate(Futures.unwrap(failure));
+              }
+              return result;
+            });
+  }
+
+  private static long estimateByteCount(CommitRequest request) {
+    DataChange change = request.getRecord().getEntry().getData();
+    long fileCount =
+        Ints.saturatedCast(change.getAdded().getFileCount())
+            + (long) Ints.saturatedCast(change.getRemoved().getFileCount());
+    return BYTES_PER_REQUEST
+        + request.getSerializedSize()
+        + BYTES_PER_CHANGED_FILE * Math.max(0, fileCount);
+  }
+
+  private static ServiceException translate(Throwable failure) {
+    if (failure instanceof ServiceException serviceFailure) {
+      return serviceFailure;
+    }
+    Code code = Code.INTERNAL;
+    if (failure instanceof StorageException storageFailure && storageFailure.isRetryable()) {
+      code = Code.STORAGE_UNAVAILABLE;
+    } else if (failure instanceof IllegalArgumentException) {
+      code = Code.INVALID_REQUEST;
+    }
+    return new ServiceException(
+        code, failure.getMessage() == null ? failure.toString() : failure.getMessage(), failure);
+  }
+}

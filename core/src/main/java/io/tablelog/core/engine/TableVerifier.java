@@ -1,0 +1,221 @@
+package io.tablelog.core.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.head.HeadProbe;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.CorruptLogException;
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.ControlState;
+import io.tablelog.core.state.StateTransition;
+import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** One check of a table: the whole log, the current file index, and the retained data files. */
+final class TableVerifier {
+  private static final int MAXIMUM_PROBLEM_COUNT = 100;
+  private static final int PAGE_BYTE_COUNT = 4 << 20;
+  private static final int CACHE_BYTE_COUNT = 64 << 20;
+
+  private record Expectation(long byteCount, long lastVersion) {}
+
+  private final LogFollower follower;
+  private final HeadProbe probe;
+  private final StateLoader loader;
+  private final LogReader log;
+  private final PartStore parts;
+
+  private final List<String> problems = new ArrayList<>();
+  private final Map<String, Expectation> unseenFiles = new TreeMap<>();
+  private ControlState replayed = ControlState.EMPTY;
+  private long replayedChecksum;
+  private long version;
+  private long sequence;
+  private long fileCount;
+
+  /** Uses caches of its own, so that it sees what is stored now. */
+  TableVerifier(String table, ObjectStore store, Scheduler scheduler) {
+    log = new LogReader(table, store, new LogCache(CACHE_BYTE_COUNT));
+    parts = new PartStore(store, new PartCache(CACHE_BYTE_COUNT), scheduler);
+    loader = new StateLoader(log, parts);
+    follower = new LogFollower(store, log, loader);
+    probe = new HeadProbe(follower, scheduler);
+  }
+
+  CompletableFuture<Verification> verify() {
+    CompletableFuture<Void> checked =
+        probe
+            .confirm()
+            .thenCompose(unused -> follower.runWithRecovery(this::checkIndex))
+            .thenCompose(this::checkLog)
+            .thenCompose(unused -> checkDataFiles());
+    checked = Futures.recover(checked, CorruptLogException.class, this::reportFailure);
+    checked = Futures.recover(checked, DamagedPartException.class, this::reportFailure);
+    return checked.thenApply(unused -> new Verification(version, sequence, fileCount, problems));
+  }
+
+  private CompletableFuture<Void> reportFailure(RuntimeException failure) {
+    report(String.valueOf(failure.getMessage()));
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<TableState> checkIndex(TableState state) {
+    version = state.getVersion();
+    sequence = state.getSequence();
+    unseenFiles.clear();
+    ByteString[] token = {ByteString.EMPTY};
+    long[] digest = {0};
+    return Futures.loop(
+            () ->
+                state
+                    .files()
+                    .scan(BoundPredicate.ALWAYS_TRUE, token[0], PAGE_BYTE_COUNT)
+                    .thenApply(
+                        page -> {
+                          page.files().forEach(file -> expect(file, Long.MAX_VALUE));
+                          digest[0] += page.files().getDigest();
+                          token[0] = page.resumeToken();
+                          return !token[0].isEmpty();
+                        }))
+        .thenApply(
+            unused -> {
+              if (digest[0] != state.getHeader().getFileDigest()) {
+                report("The file index of version " + version + " does not match the log's digest");
+              }
+              if (loader.isDamaged(state.getHeader().getCheckpoint())) {
+                report("The current checkpoint is damaged; the next checkpoint replaces it");
+              }
+              return state;
+            });
+  }
+
+  private CompletableFuture<Void> checkLog(TableState state) {
+    long oldestVersion = state.getHeader().getRetention().getVersion();
+    return log.visitRange(1, state.getSequence(), file -> checkObject(file, oldestVersion));
+  }
+
+  private CompletableFuture<Boolean> checkObject(LogFile file, long oldestVersion) {
+    replayed = StateTransition.replay(replayed, replayedChecksum, file);
+    replayedChecksum = file.checksum();
+    List<Entry> removals =
+        file.getEntries().stream()
+            .filter(
+                entry ->
+                    entry.getVersion() > oldestVersion
+                        && entry.getData().getRemoved().getFileCount() > 0)
+            .toList();
+    return Futures.mapConcurrently(
+            removals,
+            1,
+            entry ->
+                FileSets.load(entry.getData().getRemoved(), parts, part -> true)
+                    .thenAccept(
+                        lists ->
+                            Iterables.concat(lists)
+                                .forEach(removed -> expect(removed, entry.getVersion() - 1))))
+        .thenApply(unused -> true);
+  }
+
+  private void expect(DataFile file, long lastVersion) {
+    if (file.getPath().startsWith(Upload.DATA_PREFIX)) {
+      unseenFiles.merge(
+          file.getPath(),
+          new Expectation(file.getByteCount(), lastVersion),
+          (first, second) -> first.lastVersion() > second.lastVersion() ? first : second);
+    }
+  }
+
+  private CompletableFuture<Void> checkDataFiles() {
+    fileCount = unseenFiles.size();
+    String[] lastKey = {""};
+    return Futures.loop(
+            () ->
+                parts
+                    .getObjectStore()
+                    .list(Upload.DATA_PREFIX, lastKey[0])
+                    .thenApply(
+                        page -> {
+                          for (ObjectInfo object : page.objects()) {
+                            checkSize(object);
+                            lastKey[0] = object.key();
+                          }
+                          return page.truncated();
+                        }))
+        .thenCompose(unused -> probe.confirm())
+        .thenCompose(this::reportMissingFiles);
+  }
+
+  private void checkSize(ObjectInfo object) {
+    Expectation expected = unseenFiles.remove(object.key());
+    if (expected != null && expected.byteCount() != object.byteCount()) {
+      report(
+          "File %s has %d bytes, expected %d"
+              .formatted(object.key(), object.byteCount(), expected.byteCount()));
+    }
+  }
+
+  /** Leaves out the files that a concurrent cleanup was entitled to delete. */
+  private CompletableFuture<Void> reportMissingFiles(TableState head) {
+    long oldestVersion = head.getHeader().getRetention().getVersion();
+    CompletableFuture<Void> removalsRead =
+        unseenFiles.isEmpty() || oldestVersion <= version
+            ? completedFuture(null)
+            : log.visitRange(
+                sequence + 1,
+                head.getHeader().getRetention().getSequence(),
+                file -> forgetRemovals(file, oldestVersion));
+    return removalsRead.thenRun(
+        () ->
+            unseenFiles.forEach(
+                (path, expected) -> {
+                  if (expected.lastVersion() >= oldestVersion) {
+                    report("File " + path + " of a retained version is missing");
+                  }
+                }));
+  }
+
+  private CompletableFuture<Boolean> forgetRemovals(LogFile file, long oldestVersion) {
+    List<Entry> expired =
+        file.getEntries().stream().filter(entry -> entry.getVersion() <= oldestVersion).toList();
+    if (expired.stream().anyMatch(Entry::hasDrop)) {
+      unseenFiles.clear();
+    }
+    return Futures.mapConcurrently(
+            expired,
+            1,
+            entry ->
+                FileSets.load(entry.getData().getRemoved(), parts, part -> true)
+                    .thenAccept(
+                        lists ->
+                            Iterables.concat(lists)
+                                .forEach(removed -> unseenFiles.remove(removed.getPath()))))
+        .thenApply(unused -> true);
+  }
+
+  private void report(String problem) {
+    if (problems.size() < MAXIMUM_PROBLEM_COUNT) {
+      problems.add(problem);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.tablelog.core.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.TableState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms the head with storage probes that concurrent callers share. A probe serves the callers
+ * that arrived before it was sent. Probes overlap, so a caller does not wait for an earlier one to
+ * end, and a later one hedges a slow one. Thread-safe.
+ */
+public final class HeadProbe {
+  private static final Duration PROBE_SPACING = Duration.ofMillis(10);
+  private static final int MAXIMUM_IN_FLIGHT_COUNT = 12;
+
+  /** A state unconfirmed for longer may be far behind, and one probe at a time catches up. */
+  private static final Duration FOLLOWING_PERIOD = Duration.ofSeconds(2);
+
+  private static final Duration CHANGING_PERIOD = Duration.ofMillis(500);
+  private static final Duration TYPICAL_OBJECT_INTERVAL = Duration.ofMillis(60);
+  private static final int MAXIMUM_WINDOW_SIZE = 32;
+
+  private final LogFollower follower;
+  private final Scheduler scheduler;
+
+  /** The futures of the callers that a probe in flight serves, oldest first. */
+  private final Queue<CompletableFuture<Void>> served = new ArrayDeque<>();
+
+  private @Nullable CompletableFuture<Void> waiting;
+  private int inFlightCount;
+  private boolean timerRunning;
+  private long lastProbeNanos;
+  private boolean everConfirmed;
+  private long confirmedNanos;
+  private long lastFoundSequence;
+  private boolean changeSeen;
+  private long lastChangeNanos;
+
+  public HeadProbe(LogFollower follower, Scheduler scheduler) {
+    this.follower = follower;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the known state, loading the table if necessary. */
+  public CompletableFuture<TableState> open() {
+    TableState state = follower.findState();
+    if (state != null) {
+      return completedFuture(state);
+    }
+    CompletableFuture<Void> loading;
+    synchronized (this) {
+      loading = served.peek();
+    }
+    return loading == null ? confirm() : loading.thenApply(unused -> follower.getState());
+  }
+
+  /** Returns a state that includes every object created before this call. */
+  public CompletableFuture<TableState> confirm() {
+    CompletableFuture<Void> confirmed;
+    synchronized (this) {
+      if (waiting == null) {
+        waiting = new CompletableFuture<>();
+      }
+      confirmed = waiting;
+    }
+    startProbeIfDue();
+    return confirmed.thenApplyAsync(unused -> follower.getState(), scheduler);
+  }
+
+  /** Returns a state that includes every object created over {@code maxStaleness} ago. */
+  public CompletableFuture<TableState> confirmWithin(Duration maxStaleness) {
+    boolean refreshes;
+    boolean fresh;
+    synchronized (this) {
+      fresh = isConfirmedWithin(maxStaleness);
+      refreshes = inFlightCount == 0 && !isConfirmedWithin(maxStaleness.dividedBy(3));
+    }
+    if (!fresh) {
+      return confirm();
+    }
+    if (refreshes) {
+      // Refreshing early keeps steady readers from ever waiting.
+      var unused = confirm();
+    }
+    return completedFuture(follower.getState());
+  }
+
+  /** Returns whether the state was the head less than {@code period} ago. */
+  public synchronized boolean isConfirmedWithin(Duration period) {
+    return everConfirmed
+        && Duration.ofNanos(scheduler.getNanoTime() - confirmedNanos).compareTo(period) < 0;
+  }
+
+  /** Records that the state includes every object created before {@code startNanos}. */
+  public synchronized void recordConfirmation(long startNanos) {
+    if (!everConfirmed || startNanos - confirmedNanos > 0) {
+      everConfirmed = true;
+      confirmedNanos = startNanos;
+    }
+  }
+
+  private void startProbeIfDue() {
+    CompletableFuture<Void> callers;
+    long startNanos;
+    int windowSize;
+    synchronized (this) {
+      boolean following = isConfirmedWithin(FOLLOWING_PERIOD);
+      if (waiting == null || inFlightCount >= (following ? MAXIMUM_IN_FLIGHT_COUNT : 1)) {
+        return;
+      }
+      startNanos = scheduler.getNanoTime();
+      long delayNanos = lastProbeNanos + PROBE_SPACING.toNanos() - startNanos;
+      if (inFlightCount > 0 && delayNanos > 0) {
+        startTimer(Duration.ofNanos(delayNanos));
+        return;
+      }
+      callers = waiting;
+      waiting = null;
+      served.add(callers);
+      inFlightCount++;
+      lastProbeNanos = startNanos;
+      windowSize = chooseWindowSize(startNanos);
+    }
+    Futures.observe(
+        Futures.call(() -> follower.catchUp(windowSize)),
+        unused -> finishProbe(callers, startNanos, null),
+        failure -> finishProbe(callers, startNanos, failure));
+  }
+
+  /** On a table that is being written, the next object often exists, so probe past it at once. */
+  private int chooseWindowSize(long nowNanos) {
+    if (!changeSeen || confirmedNanos - lastChangeNanos > CHANGING_PERIOD.toNanos()) {
+      return 1;
+    }
+    long expectedObjectCount = (nowNanos - confirmedNanos) / TYPICAL_OBJECT_INTERVAL.toNanos();
+    return (int) Math.min(MAXIMUM_WINDOW_SIZE, Math.max(2, expectedObjectCount + 1));
+  }
+
+  private void startTimer(Duration delay) {
+    if (!timerRunning) {
+      timerRunning = true;
+      scheduler.schedule(
+          delay,
+          () -> {
+            synchronized (this) {
+              timerRunning = false;
+            }
+            startProbeIfDue();
+          });
+    }
+  }
+
+  private void finishProbe(
+      CompletableFuture<Void> callers, long startNanos, @Nullable Throwable failure) {
+    List<CompletableFuture<Void>> confirmed = new ArrayList<>();
+    synchronized (this) {
+      inFlightCount--;
+      if (failure == null) {
+        long sequence = follower.getState().getSequence();
+        if (everConfirmed && sequence != lastFoundSequence) {
+          lastChangeNanos = startNanos;
+          changeSeen = true;
+        }
+        lastFoundSequence = sequence;
+        recordConfirmation(startNanos);
+        while (served.contains(callers)) {
+          confirmed.add(served.remove());
+        }
+      } else {
+        served.remove(callers);
+      }
+    }
+    confirmed.forEach(future -> future.complete(null));
+    if (failure != null) {
+      callers.completeExceptionally(failure);
+    }
+    startProbeIfDue();
+  }
+}

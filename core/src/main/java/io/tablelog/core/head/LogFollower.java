@@ -1,0 +1,248 @@
+package io.tablelog.core.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.format.CheckpointReference;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogHint;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.Checkpoint;
+import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectStore;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the newest known state of one table, whose sequence only grows. Thread-safe. */
+public final class LogFollower {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
+
+  /** The hint is written at each checkpoint, so two windows from this size reach the head. */
+  private static final int INITIAL_WINDOW_SIZE = 32;
+
+  /** From this backlog on, loading a checkpoint is cheaper than replay. */
+  private static final int RELOAD_OBJECT_COUNT = 512;
+
+  /** After this many damaged checkpoints, recovery replays the whole log. */
+  private static final int MAXIMUM_FALLBACK_COUNT = 2;
+
+  private final ObjectStore store;
+  private final LogReader log;
+  private final StateLoader loader;
+  private final RecentVersions recentVersions = new RecentVersions();
+
+  private volatile @Nullable TableState state;
+  private CompletableFuture<Void> rebase = completedFuture(null);
+  private CompletableFuture<Void> recovery = completedFuture(null);
+
+  public LogFollower(ObjectStore store, LogReader log, StateLoader loader) {
+    this.store = store;
+    this.log = log;
+    this.loader = loader;
+  }
+
+  /** Returns the state, or null before the table has been loaded. */
+  public @Nullable TableState findState() {
+    return state;
+  }
+
+  /** Returns the state of a table that has been loaded. */
+  public TableState getState() {
+    TableState current = state;
+    if (current == null) {
+      throw new IllegalStateException("The table has not been loaded");
+    }
+    return current;
+  }
+
+  public RecentVersions getRecentVersions() {
+    return recentVersions;
+  }
+
+  /** Applies {@code file} if it is the next object. An object already applied is ignored. */
+  public void apply(LogFile file) {
+    synchronized (this) {
+      if (file.getSequence() <= getState().getSequence()) {
+        return;
+      }
+      TableState next = getState().apply(file);
+      recentVersions.add(next, file.byteCount());
+      state = next;
+    }
+    var unused = rebaseOnCheckpoint();
+  }
+
+  /**
+   * Moves the state on to the newest published checkpoint, which frees the tail. The future never
+   * fails; after a storage error, the next call tries again.
+   */
+  public synchronized CompletableFuture<Void> rebaseOnCheckpoint() {
+    CheckpointReference published = getState().getHeader().getCheckpoint();
+    if (rebase.isDone() && !getState().hasCurrentBase() && !loader.isDamaged(published)) {
+      // The stages below may run at once, and must see a rebase in progress.
+      CompletableFuture<Void> finished = new CompletableFuture<>();
+      rebase = finished;
+      Futures.observe(
+          loader
+              .readCheckpoint(published)
+              .thenCompose(
+                  checkpoint -> checkpoint.map(this::switchBase).orElse(completedFuture(null))),
+          finished::complete,
+          failure -> {
+            if (failure instanceof DamagedPartException) {
+              loader.markDamaged(published);
+            }
+            LOGGER.debug(
+                "Cannot load the checkpoint at sequence={}", published.getSequence(), failure);
+            finished.complete(null);
+          });
+    }
+    return rebase;
+  }
+
+  /**
+   * Runs {@code operation} on the state. When it meets a damaged checkpoint part, the state is
+   * rebuilt without that checkpoint and the operation runs again.
+   */
+  public <T> CompletableFuture<T> runWithRecovery(
+      Function<TableState, CompletableFuture<T>> operation) {
+    return runWithRecovery(operation, 0);
+  }
+
+  /** Advances to a state that was the head at some moment during this call. */
+  CompletableFuture<Void> catchUp(int windowSize) {
+    TableState current = state;
+    return current == null
+        ? LogHint.read(store).thenCompose(this::open)
+        : LogSearch.findHead(log, current.getSequence(), windowSize).thenCompose(this::advanceTo);
+  }
+
+  private CompletableFuture<Void> open(long hintedSequence) {
+    if (hintedSequence == 0) {
+      return LogSearch.findHead(log, 0, INITIAL_WINDOW_SIZE).thenCompose(this::advanceTo);
+    }
+    // The search for the head overlaps the loading of the hinted state.
+    CompletableFuture<Long> head = LogSearch.findHead(log, hintedSequence, INITIAL_WINDOW_SIZE);
+    return log.find(hintedSequence)
+        .thenCompose(
+            hinted ->
+                hinted.isEmpty()
+                    ? open(0)
+                    : loader
+                        .loadFrom(hinted.get().body().getCheckpoint(), hintedSequence)
+                        .thenCompose(
+                            loaded -> head.thenCompose(sequence -> advanceFrom(loaded, sequence))));
+  }
+
+  private CompletableFuture<Void> advanceTo(long sequence) {
+    TableState current = state;
+    if (current == null || sequence - current.getSequence() >= RELOAD_OBJECT_COUNT) {
+      return advanceFrom(Optional.ofNullable(current), sequence);
+    }
+    return log.visitRange(
+        current.getSequence() + 1,
+        sequence,
+        file -> {
+          apply(file);
+          return completedFuture(true);
+        });
+  }
+
+  /** Reaches {@code sequence} from {@code start}, or from a checkpoint if that is much closer. */
+  private CompletableFuture<Void> advanceFrom(Optional<TableState> start, long sequence) {
+    if (start.isEmpty()) {
+      return loader.load(sequence).thenAccept(this::replaceIfNewer);
+    }
+    return log.read(sequence)
+        .thenCompose(
+            file ->
+                file.body().getCheckpoint().getSequence() - start.get().getSequence()
+                        > INITIAL_WINDOW_SIZE
+                    ? loader.load(sequence)
+                    : loader.replay(start.get(), sequence))
+        .thenAccept(this::replaceIfNewer);
+  }
+
+  private void replaceIfNewer(TableState loaded) {
+    synchronized (this) {
+      if (state == null || loaded.getSequence() > state.getSequence()) {
+        replace(loaded);
+      }
+    }
+    var unused = rebaseOnCheckpoint();
+  }
+
+  private synchronized void replace(TableState loaded) {
+    recentVersions.reset(loaded);
+    state = loaded;
+  }
+
+  private CompletableFuture<Void> switchBase(Checkpoint checkpoint) {
+    return getState()
+        .files()
+        .prefetch(checkpoint.manifest().getFiles())
+        .thenRun(
+            () -> {
+              synchronized (this) {
+                if (checkpoint.getSequence() > getState().base().getSequence()
+                    && !loader.isDamaged(checkpoint.reference())) {
+                  state = getState().rebase(checkpoint);
+                  recentVersions.add(getState(), 0);
+                }
+              }
+            });
+  }
+
+  private <T> CompletableFuture<T> runWithRecovery(
+      Function<TableState, CompletableFuture<T>> operation, int fallbackCount) {
+    TableState current = getState();
+    return Futures.recover(
+        Futures.call(() -> operation.apply(current)),
+        DamagedPartException.class,
+        damage -> {
+          if (current.base().getSequence() == 0) {
+            // A staged file list is part of the log, and has no replacement.
+            throw damage;
+          }
+          return recover(
+                  current.base().reference(), damage, fallbackCount >= MAXIMUM_FALLBACK_COUNT)
+              .thenCompose(unused -> runWithRecovery(operation, fallbackCount + 1));
+        });
+  }
+
+  /** Replaces a state that is built on {@code damaged}. Concurrent calls share the work. */
+  private synchronized CompletableFuture<Void> recover(
+      CheckpointReference damaged, DamagedPartException damage, boolean replaysLog) {
+    loader.markDamaged(damaged);
+    if (!recovery.isDone() || !getState().base().reference().equals(damaged)) {
+      return recovery.isDone() ? completedFuture(null) : recovery;
+    }
+    LOGGER.warn(
+        "Reloading {} without a checkpoint: {}", store.getLocation(""), damage.getMessage());
+    // A state that is merely old needs the newest checkpoint, because cleanup deleted its own.
+    recovery =
+        LogSearch.findHead(log, getState().getSequence(), 1)
+            .thenCompose(sequence -> loader.load(sequence, replaysLog ? 0 : sequence))
+            .thenCompose(this::replaceWhenCurrent);
+    return recovery;
+  }
+
+  private CompletableFuture<Void> replaceWhenCurrent(TableState loaded) {
+    long sequence;
+    synchronized (this) {
+      sequence = getState().getSequence();
+      if (loaded.getSequence() >= sequence) {
+        replace(loaded);
+        return completedFuture(null);
+      }
+    }
+    return loader.replay(loaded, sequence).thenCompose(this::replaceWhenCurrent);
+  }
+}

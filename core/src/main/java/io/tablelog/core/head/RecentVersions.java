@@ -1,0 +1,49 @@
+package io.tablelog.core.head;
+
+import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The versions after the last consecutive log objects, for pages and time travel. Thread-safe. */
+public final class RecentVersions {
+  private static final int MAXIMUM_COUNT = 2048;
+  private static final long MAXIMUM_LOG_BYTE_COUNT = 32 << 20;
+
+  /**
+   * A version, and the last log object after which it was current.
+   *
+   * @param logOffset the size of all objects applied before it
+   */
+  public record Item(TableVersion version, long sequence, long logOffset) {}
+
+  private final TreeMap<Long, Item> items = new TreeMap<>();
+  private long logOffset;
+
+  /** Returns the newest item at or before {@code version}. The next log object holds the rest. */
+  public synchronized @Nullable Item findFloor(long version) {
+    Map.Entry<Long, Item> floor = items.floorEntry(version);
+    return floor == null ? null : floor.getValue();
+  }
+
+  /** Forgets the versions up to {@code version}, whose checkpoints may be unreadable. */
+  public synchronized void removeThrough(long version) {
+    items.headMap(version, true).clear();
+  }
+
+  /** Records {@code state}, which follows the previous one by an object of {@code byteCount}. */
+  synchronized void add(TableState state, int byteCount) {
+    logOffset += byteCount;
+    items.put(state.getVersion(), new Item(state.toVersion(), state.getSequence(), logOffset));
+    while (items.size() > MAXIMUM_COUNT
+        || logOffset - items.firstEntry().getValue().logOffset() > MAXIMUM_LOG_BYTE_COUNT) {
+      items.pollFirstEntry();
+    }
+  }
+
+  synchronized void reset(TableState state) {
+    items.clear();
+    add(state, 0);
+  }
+}

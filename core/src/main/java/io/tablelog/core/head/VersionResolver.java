@@ -1,0 +1,143 @@
+package io.tablelog.core.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.format.CheckpointReference;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Gives access to any retained version up to the follower's state. Thread-safe. */
+public final class VersionResolver {
+  private static final int MAXIMUM_LOADED_COUNT = 32;
+
+  /** After this many damaged checkpoints, a version is rebuilt from the whole log. */
+  private static final int MAXIMUM_FALLBACK_COUNT = 3;
+
+  private record Loaded(TableVersion version, CheckpointReference base) {}
+
+  private final LogFollower follower;
+  private final HeadProbe probe;
+  private final LogReader log;
+  private final StateLoader loader;
+  private final Cache<Long, CompletableFuture<Loaded>> loadedVersions =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAXIMUM_LOADED_COUNT).build();
+
+  public VersionResolver(LogFollower follower, HeadProbe probe, LogReader log, StateLoader loader) {
+    this.follower = follower;
+    this.probe = probe;
+    this.log = log;
+    this.loader = loader;
+  }
+
+  /**
+   * Runs {@code operation} on {@code version}, and again on another checkpoint if it meets a
+   * damaged one. Fails with VERSION_UNAVAILABLE if the version is not retained.
+   */
+  public <T> CompletableFuture<T> runAt(
+      long version, Function<TableVersion, CompletableFuture<T>> operation) {
+    return follower.runWithRecovery(
+        state ->
+            version == state.getVersion()
+                ? operation.apply(state.toVersion())
+                : runAtOlderVersion(state, version, operation));
+  }
+
+  private <T> CompletableFuture<T> runAtOlderVersion(
+      TableState head, long version, Function<TableVersion, CompletableFuture<T>> operation) {
+    requireRetained(head, version);
+    RecentVersions.Item floor = follower.getRecentVersions().findFloor(version);
+    if (floor == null) {
+      return runAtLoadedVersion(version, operation, 0);
+    }
+    CompletableFuture<TableVersion> recent =
+        floor.version().header().getVersion() == version
+            ? completedFuture(floor.version())
+            : log.read(floor.sequence() + 1)
+                .thenApply(file -> applyThrough(floor.version(), file, version));
+    return Futures.recover(
+        recent.thenCompose(operation),
+        DamagedPartException.class,
+        damage -> {
+          follower.getRecentVersions().removeThrough(version);
+          return probe.confirm().thenCompose(unused -> runAtLoadedVersion(version, operation, 0));
+        });
+  }
+
+  private <T> CompletableFuture<T> runAtLoadedVersion(
+      long version, Function<TableVersion, CompletableFuture<T>> operation, int fallbackCount) {
+    requireRetained(follower.getState(), version);
+    CompletableFuture<Loaded> loading = loadedVersions.getIfPresent(version);
+    if (loading == null || loading.isCompletedExceptionally()) {
+      loading = load(version, fallbackCount >= MAXIMUM_FALLBACK_COUNT);
+      loadedVersions.put(version, loading);
+    }
+    return loading.thenCompose(
+        loaded ->
+            Futures.recover(
+                Futures.call(() -> operation.apply(loaded.version())),
+                DamagedPartException.class,
+                damage -> {
+                  if (loaded.base().getSequence() == 0) {
+                    throw new ServiceException(
+                        ServiceException.Code.INTERNAL, damage.toString(), damage);
+                  }
+                  loader.markDamaged(loaded.base());
+                  loadedVersions.invalidate(version);
+                  // The usual cause is that retention has just passed this version.
+                  return probe
+                      .confirm()
+                      .thenCompose(
+                          unused -> runAtLoadedVersion(version, operation, fallbackCount + 1));
+                }));
+  }
+
+  private CompletableFuture<Loaded> load(long version, boolean replaysLog) {
+    return LogSearch.findVersion(log, follower.getState().getSequence(), version)
+        .thenCompose(
+            sequence ->
+                loader
+                    .load(sequence - 1, replaysLog ? 0 : sequence - 1)
+                    .thenCombine(
+                        log.read(sequence),
+                        (before, file) ->
+                            new Loaded(
+                                applyThrough(before.toVersion(), file, version),
+                                before.base().reference())));
+  }
+
+  private static TableVersion applyThrough(TableVersion before, LogFile file, long version) {
+    TableVersion current = before;
+    for (Entry entry : file.getEntries()) {
+      if (entry.getVersion() <= version) {
+        current = current.apply(entry, file.body().getTimestampMs());
+      }
+    }
+    if (current.header().getVersion() != version) {
+      throw new IllegalStateException(
+          "sequence=%d does not hold version=%d".formatted(file.getSequence(), version));
+    }
+    return current;
+  }
+
+  private static void requireRetained(TableState head, long version) {
+    long oldestVersion = Math.max(1, head.getHeader().getRetention().getVersion());
+    if (version < oldestVersion || version > head.getVersion()) {
+      throw new ServiceException(
+          ServiceException.Code.VERSION_UNAVAILABLE,
+          "version=%d is not available; the retained versions are %d to %d"
+              .formatted(version, oldestVersion, head.getVersion()));
+    }
+  }
+}

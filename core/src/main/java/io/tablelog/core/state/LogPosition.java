@@ -1,0 +1,20 @@
+package io.tablelog.core.state;
+
+import io.tablelog.core.log.LogFile;
+
+/**
+ * The last log object that a state includes.
+ *
+ * @param writerAddress the server that wrote it, or empty for a direct writer
+ */
+public record LogPosition(long sequence, long checksum, long timestampMs, String writerAddress) {
+  static final LogPosition START = new LogPosition(0, 0, 0, "");
+
+  static LogPosition of(LogFile file) {
+    return new LogPosition(
+        file.getSequence(),
+        file.checksum(),
+        file.body().getTimestampMs(),
+        file.body().getWriterAddress());
+  }
+}

@@ -1,0 +1,264 @@
+package io.tablelog.core.state;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.ConsumedUpload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.log.CorruptLogException;
+import io.tablelog.core.log.LogFile;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the records of one log object to a {@link ControlState}. The writer uses it to compute
+ * the object's derived fields, and every reader to check them. Not thread-safe.
+ */
+public final class StateTransition {
+  private static final int GARBAGE_CHAIN_LENGTH = 8;
+
+  private final long sequence;
+  private final long timestampMs;
+  private final TableHeader.Builder header;
+  private final SortedMap<Long, Lease> leases;
+  private final List<Lease> closedLeases = new ArrayList<>();
+  private long leaseDigest;
+
+  public StateTransition(ControlState before, long sequence, long timestampMs) {
+    this.sequence = sequence;
+    this.timestampMs = timestampMs;
+    this.header = before.getHeader().toBuilder();
+    this.leases = new TreeMap<>(before.getLeases());
+    this.leaseDigest = before.getLeaseDigest();
+  }
+
+  /**
+   * Returns the state after {@code file}.
+   *
+   * @throws CorruptLogException if {@code file} does not follow from {@code before}
+   */
+  public static ControlState replay(ControlState before, long previousChecksum, LogFile file) {
+    LogObject body = file.body();
+    if (body.getPreviousChecksum() != previousChecksum) {
+      throw new CorruptLogException(body.getSequence(), "was written after another predecessor");
+    }
+    StateTransition transition =
+        new StateTransition(before, body.getSequence(), body.getTimestampMs());
+    try {
+      body.getRecordsList().forEach(transition::apply);
+    } catch (IllegalArgumentException e) {
+      throw new CorruptLogException(body.getSequence(), "cannot be applied: " + e.getMessage());
+    }
+    ControlState after = transition.finish();
+    if (after.computeDigest() != body.getStateDigest()) {
+      throw new CorruptLogException(body.getSequence(), "does not match its state digest");
+    }
+    return after;
+  }
+
+  /** Returns the header after the records applied so far. */
+  public TableHeaderOrBuilder getHeader() {
+    return header;
+  }
+
+  /** Returns the lease if it is open. */
+  public @Nullable Lease findLease(long leaseId) {
+    return leases.get(leaseId);
+  }
+
+  public Collection<Lease> getLeases() {
+    return Collections.unmodifiableCollection(leases.values());
+  }
+
+  /** Applies a record that the commit loop has accepted. */
+  public void apply(LogRecord record) {
+    switch (record.getKindCase()) {
+      case ENTRY -> applyEntry(record.getEntry());
+      case OPEN_LEASE -> openLease(record.getOpenLease());
+      case RENEW_LEASE -> renewLease(record.getRenewLease());
+      case MARK_LEASE ->
+          putLease(
+              requireLease(record.getMarkLease().getLeaseId()).toBuilder()
+                  .setMarkedSequence(sequence));
+      case CLOSE_LEASE -> closeLease(record.getCloseLease().getLeaseId());
+      case PUBLISH_CHECKPOINT -> publishCheckpoint(record.getPublishCheckpoint());
+      case RETAIN -> header.setRetention(record.getRetain());
+      case RECORD_CLEANUP -> recordCleanup(record.getRecordCleanup());
+      case KIND_NOT_SET -> throw new IllegalArgumentException("a record has an unknown kind");
+    }
+  }
+
+  /** Sets the fields of {@code object} that follow from its records. */
+  public LogObject.Builder describe(LogObject.Builder object) {
+    if (header.hasCheckpoint()) {
+      object.setCheckpoint(header.getCheckpoint());
+    }
+    return object
+        .setSequence(sequence)
+        .setTimestampMs(timestampMs)
+        .setVersion(header.getVersion())
+        .setStateDigest(finish().computeDigest())
+        .addAllGarbageSequences(header.getGarbageSequencesList())
+        .addAllClosedLeases(closedLeases);
+  }
+
+  private ControlState finish() {
+    return new ControlState(header.build(), leases, leaseDigest);
+  }
+
+  private void applyEntry(Entry entry) {
+    if (entry.getVersion() != header.getVersion() + 1) {
+      throw new IllegalArgumentException(
+          "version=%d follows version=%d".formatted(entry.getVersion(), header.getVersion()));
+    }
+    TableVersion.applyToHeader(header, entry, timestampMs);
+    if (entry.hasData()) {
+      applyDataChange(entry.getData());
+    } else if (entry.hasDrop()) {
+      List.copyOf(leases.keySet()).forEach(this::closeLease);
+      addToGarbageChain();
+    }
+  }
+
+  private void applyDataChange(DataChange change) {
+    change.getUploadsList().forEach(this::consumeUpload);
+    if (change.getTransactionLeaseId() != 0) {
+      closeLease(change.getTransactionLeaseId());
+    }
+    if (change.getRemoved().getFileCount() > 0) {
+      addToGarbageChain();
+    }
+    if (change.getKind() == DataChange.Kind.IMPORT) {
+      header.addImportLocations(change.getImportLocation());
+    } else if (change.getKind() == DataChange.Kind.RESTORE
+        && !header.getRestoreSequencesList().contains(sequence)) {
+      header.addRestoreSequences(sequence);
+    }
+  }
+
+  private void consumeUpload(ConsumedUpload upload) {
+    Lease lease = requireLease(upload.getLeaseId());
+    putLease(
+        renew(lease)
+            .clearConsumedUploadRanges()
+            .addAllConsumedUploadRanges(ConsumedUploads.add(lease, upload.getNumber()))
+            .setDataKeyDigest(lease.getDataKeyDigest() + upload.getDataKeyDigest())
+            .setFirstCommitSequence(
+                lease.getFirstCommitSequence() == 0 ? sequence : lease.getFirstCommitSequence())
+            .setLastCommitSequence(sequence));
+  }
+
+  private void openLease(OpenLease open) {
+    header.setLastLeaseId(header.getLastLeaseId() + 1);
+    Lease.Builder lease =
+        Lease.newBuilder()
+            .setId(header.getLastLeaseId())
+            .setOwner(open.getOwner())
+            .setTimeoutMs(open.getTimeoutMs())
+            .setOpenedSequence(sequence)
+            .setRenewedSequence(sequence)
+            .setRenewedTimestampMs(timestampMs);
+    putLease(open.getPinsVersion() ? lease.setPinnedVersion(header.getVersion()) : lease);
+  }
+
+  private void renewLease(RenewLease renewal) {
+    Lease.Builder lease = renew(requireLease(renewal.getLeaseId()));
+    if (renewal.hasDeclaredPredicate()) {
+      lease.setDeclaredPredicate(renewal.getDeclaredPredicate());
+    }
+    if (renewal.getReservation().getDurationMs() > 0) {
+      lease.setReservation(
+          renewal.getReservation().toBuilder()
+              .setSequence(sequence)
+              .setStartTimestampMs(timestampMs));
+    } else if (renewal.hasReservation()) {
+      lease.clearReservation();
+    }
+    putLease(lease);
+  }
+
+  private Lease.Builder renew(Lease lease) {
+    return lease.toBuilder()
+        .setRenewalCount(lease.getRenewalCount() + 1)
+        .setRenewedSequence(sequence)
+        .setRenewedTimestampMs(timestampMs)
+        .clearMarkedSequence();
+  }
+
+  private void closeLease(long leaseId) {
+    Lease lease = requireLease(leaseId);
+    leases.remove(leaseId);
+    leaseDigest -= ControlState.hash(lease);
+    closedLeases.add(lease.toBuilder().clearDeclaredPredicate().clearReservation().build());
+    addToGarbageChain();
+  }
+
+  private void publishCheckpoint(PublishCheckpoint publication) {
+    String key = publication.getCheckpoint().getManifest().getKey();
+    Upload upload =
+        Upload.parse(key)
+            .orElseThrow(
+                () -> new IllegalArgumentException("manifest key=" + key + " has no lease"));
+    consumeUpload(
+        ConsumedUpload.newBuilder()
+            .setLeaseId(upload.leaseId())
+            .setNumber(upload.number())
+            .build());
+    closeLease(upload.leaseId());
+    header.setCheckpoint(publication.getCheckpoint());
+  }
+
+  private void recordCleanup(CleanupProgress reported) {
+    CleanupProgress.Builder progress = header.getCleanupProgress().toBuilder();
+    progress.setSweptSequence(Math.max(progress.getSweptSequence(), reported.getSweptSequence()));
+    if (reported.getDeletedThrough().getVersion() > progress.getDeletedThrough().getVersion()) {
+      progress.setDeletedThrough(reported.getDeletedThrough());
+    }
+    List<Long> restoreSequences =
+        header.getRestoreSequencesList().stream()
+            .filter(restore -> restore >= progress.getDeletedThrough().getSequence())
+            .toList();
+    header
+        .setCleanupProgress(progress)
+        .clearRestoreSequences()
+        .addAllRestoreSequences(restoreSequences);
+  }
+
+  private void addToGarbageChain() {
+    List<Long> chain = List.copyOf(header.getGarbageSequencesList());
+    if (!chain.contains(sequence)) {
+      header
+          .clearGarbageSequences()
+          .addGarbageSequences(sequence)
+          .addAllGarbageSequences(Iterables.limit(chain, GARBAGE_CHAIN_LENGTH - 1));
+    }
+  }
+
+  private Lease requireLease(long leaseId) {
+    Lease lease = leases.get(leaseId);
+    if (lease == null) {
+      throw new IllegalArgumentException("leaseId=" + leaseId + " is not open");
+    }
+    return lease;
+  }
+
+  private void putLease(Lease.Builder builder) {
+    Lease lease = builder.build();
+    Lease replaced = leases.put(lease.getId(), lease);
+    leaseDigest += ControlState.hash(lease) - (replaced == null ? 0 : ControlState.hash(replaced));
+  }
+}

@@ -1,0 +1,76 @@
+package io.tablelog.core.state;
+
+import io.tablelog.core.batch.BatchRuns;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.index.FileIndex;
+
+/** The definition, totals and files of one committed version. Immutable. */
+public record TableVersion(TableHeader header, FileIndex files) {
+  /** Returns the version after {@code entry}. Lease and retention fields are not advanced. */
+  public TableVersion apply(Entry entry, long timestampMs) {
+    TableHeader.Builder next = header.toBuilder();
+    applyToHeader(next, entry, timestampMs);
+    return new TableVersion(next.build(), applyToFiles(files, entry));
+  }
+
+  /** Returns what the batch map holds for {@code entry}. */
+  public static BatchRecord createBatchRecord(Entry entry) {
+    return BatchRecord.newBuilder()
+        .setKey(entry.getBatch())
+        .setVersion(entry.getVersion())
+        .setSourceId(entry.getSourceId())
+        .build();
+  }
+
+  static void applyToHeader(TableHeader.Builder header, Entry entry, long timestampMs) {
+    long version = entry.getVersion();
+    header
+        .setVersion(version)
+        .setVersionTimestampMs(timestampMs)
+        .setBatchDigest(header.getBatchDigest() + BatchRuns.hashRecord(createBatchRecord(entry)));
+    switch (entry.getChangeCase()) {
+      case DATA -> {
+        addToTotals(header, entry.getData().getAdded(), 1);
+        addToTotals(header, entry.getData().getRemoved(), -1);
+      }
+      case CREATE ->
+          header
+              .setIncarnation(version)
+              .setDefinition(entry.getCreate())
+              .setDefinitionVersion(version);
+      case ALTER ->
+          header.setDefinition(entry.getAlter().getDefinition()).setDefinitionVersion(version);
+      case DROP ->
+          header
+              .clearDefinition()
+              .setDefinitionVersion(version)
+              .clearFileCount()
+              .clearRowCount()
+              .clearByteCount()
+              .clearFileDigest()
+              .clearImportLocations();
+      case CHANGE_NOT_SET ->
+          throw new IllegalArgumentException(
+              "version=" + version + " has an unknown kind of change");
+    }
+  }
+
+  static FileIndex applyToFiles(FileIndex files, Entry entry) {
+    if (entry.hasData()) {
+      return files.apply(
+          entry.getVersion(), entry.getData().getAdded(), entry.getData().getRemoved());
+    }
+    return entry.hasDrop() ? files.clear(entry.getVersion()) : files;
+  }
+
+  private static void addToTotals(TableHeader.Builder header, FileSet files, int sign) {
+    header
+        .setFileCount(header.getFileCount() + sign * files.getFileCount())
+        .setRowCount(header.getRowCount() + sign * files.getRowCount())
+        .setByteCount(header.getByteCount() + sign * files.getByteCount())
+        .setFileDigest(header.getFileDigest() + sign * files.getDigest());
+  }
+}
