@@ -139,7 +139,7 @@ public final class StateTransition {
     if (change.getTransactionLeaseId() != 0) {
       closeLease(change.getTransactionLeaseId());
     }
-    if (change.getRemoved().getFileCount() > 0) {
+    if (change.getRemoved().getFileCount() > 0 || change.getKind() == DataChange.Kind.RESTORE) {
       addToGarbageChain();
     }
     if (change.getKind() == DataChange.Kind.IMPORT) {

@@ -1,0 +1,84 @@
+package io.tablelog.core.engine;
+
+import static io.tablelog.core.engine.TestTable.scan;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.storage.ObjectInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens a table of many log objects and checkpoints in a new process. */
+final class RecoveryTest {
+  private static final int BATCH_COUNT = 400;
+  private static final long HEAD_VERSION = BATCH_COUNT + 1;
+
+  private final TestTable table = new TestTable();
+  private final List<DataFile> files = new ArrayList<>();
+
+  @BeforeEach
+  void appendBatches() {
+    for (int batch = 0; batch < BATCH_COUNT; batch++) {
+      List<DataFile> added = table.createFiles(batch % 7, 1);
+      table.store.put(TestTable.NAME + "/" + added.get(0).getPath(), new byte[0]).join();
+      table.commit(table.createAppend("stream", batch, added));
+      files.addAll(added);
+    }
+    table.engine.writeCheckpoint().join();
+    table.engine.awaitCheckpoint().join();
+  }
+
+  @Test
+  void readsEveryVersion() {
+    TableEngine reader = table.startEngine("");
+    for (int version = 1; version <= HEAD_VERSION; version += 13) {
+      assertThat(scan(reader, version)).containsExactlyInAnyOrderElementsOf(files.subList(0, version - 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1", "57", "99999", "-4", "text"})
+  void findsTheHeadWhateverTheHintSays(String hint) {
+    table.store.put(TestTable.NAME + "/log_hint", hint.getBytes(US_ASCII)).join();
+
+    assertThat(table.startEngine("").confirmHead().join().getVersion()).isEqualTo(HEAD_VERSION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rebuildsFromTheLogWhenCheckpointsAreDamaged(boolean keepsNewestManifest) {
+    String manifestKey = table.engine.confirmHead().join().getHeader().getCheckpoint().getManifest().getKey();
+    for (ObjectInfo object : table.store.list(TestTable.NAME + "/metadata/", "").join().objects()) {
+      if (!keepsNewestManifest || !object.key().endsWith(manifestKey)) {
+        table.store.put(object.key(), new byte[3]).join();
+      }
+    }
+    assertThat(table.engine.verify().join().problems()).singleElement().asString().contains("checkpoint");
+
+    TableEngine writer = table.startEngine("");
+    assertThat(scan(writer, HEAD_VERSION)).containsExactlyInAnyOrderElementsOf(files);
+    assertThat(writer.commit(table.createAppend("stream", 5, List.of()).build()).join().getAccepted().getVersion()).isEqualTo(7);
+    writer.writeCheckpoint().join();
+    writer.awaitCheckpoint().join();
+    assertThat(writer.verify().join().problems()).isEmpty();
+  }
+
+  @Test
+  void reportsACorruptLogObjectAndAMissingFile() {
+    table.store.delete(List.of(TestTable.NAME + "/" + files.get(9).getPath())).join();
+    assertThat(table.engine.verify().join().problems()).singleElement().asString().contains(files.get(9).getPath());
+
+    String key = TestTable.NAME + "/" + LogFile.getKey(table.engine.confirmHead().join().getSequence());
+    byte[] bytes = table.store.get(key).join().orElseThrow().bytes();
+    bytes[bytes.length - 1] ^= 1;
+    table.store.put(key, bytes).join();
+    assertThatThrownBy(() -> table.startEngine("").confirmHead().join()).hasMessageContaining("checksum");
+  }
+}

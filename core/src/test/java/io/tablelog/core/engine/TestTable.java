@@ -1,0 +1,121 @@
+package io.tablelog.core.engine;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.PredicateProto;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** A table in memory with one open lease, and builders of the requests that a client sends. */
+final class TestTable {
+  static final String NAME = "events";
+  static final TableDefinition DEFINITION = TableDefinition.parse("id bigint, day bigint", "day");
+
+  final ObjectStore store = new MemoryObjectStore(InstantSource.system());
+  final TableEngine engine = startEngine("");
+  final long leaseId;
+  private final AtomicLong uploadNumber = new AtomicLong();
+
+  TestTable() {
+    Entry.Builder create =
+        Entry.newBuilder().setBatch(BatchKey.newBuilder().setWriterId("creator")).setCreate(DEFINITION.toProto());
+    commit(createRequest(LogRecord.newBuilder().setEntry(create)));
+    leaseId = openLease(false);
+  }
+
+  /** Returns the engine of a new process, which writes a checkpoint every 16 log objects. */
+  TableEngine startEngine(String serverAddress) {
+    EngineSettings settings =
+        EngineSettings.createDefault().withServerAddress(serverAddress).withCheckpointInterval(16, Long.MAX_VALUE);
+    return new EnginePool(store, SystemScheduler.getInstance(), settings).getEngine(NAME);
+  }
+
+  long openLease(boolean pinsVersion) {
+    OpenLease.Builder lease = OpenLease.newBuilder().setTimeoutMs(60_000).setPinsVersion(pinsVersion);
+    return commit(createRequest(LogRecord.newBuilder().setOpenLease(lease))).getAccepted().getLeaseId();
+  }
+
+  CommitResponse commit(CommitRequest.Builder request) {
+    return engine.commit(request.build()).join();
+  }
+
+  long getVersion() {
+    return engine.confirmHead().join().getVersion();
+  }
+
+  List<DataFile> createFiles(long day, int fileCount) {
+    Upload upload = allocateUpload();
+    return IntStream.range(0, fileCount)
+        .mapToObj(
+            index ->
+                DataFile.builder()
+                    .setPath(upload.createDataKey("f" + index))
+                    .setRowCount(1)
+                    .addPartitionValue(DEFINITION.getPartitionFieldIds().get(0), Value.ofLong(day))
+                    .build())
+        .toList();
+  }
+
+  CommitRequest.Builder createAppend(String writerId, long batchNumber, List<DataFile> added) {
+    return createChange(writerId, batchNumber, DataChange.Kind.WRITE, added, List.of());
+  }
+
+  CommitRequest.Builder createChange(
+      String writerId, long batchNumber, DataChange.Kind kind, List<DataFile> added, List<DataFile> removed) {
+    PartWriter writer = new PartWriter(engine.getParts(), allocateUpload());
+    DataChange.Builder change =
+        DataChange.newBuilder()
+            .setKind(kind)
+            .setAdded(FileSets.stage(added, writer).join())
+            .setRemoved(FileSets.stage(removed, writer).join());
+    BatchKey.Builder batch = BatchKey.newBuilder().setIncarnation(1).setWriterId(writerId).setBatchNumber(batchNumber);
+    return createRequest(LogRecord.newBuilder().setEntry(Entry.newBuilder().setBatch(batch).setData(change)));
+  }
+
+  static CommitRequest.Builder createRequest(LogRecord.Builder record) {
+    return CommitRequest.newBuilder().setTable(NAME).setRecord(record);
+  }
+
+  static PredicateProto bind(Predicate predicate) {
+    return predicate.bind(DEFINITION.getSchema()).toProto();
+  }
+
+  static List<DataFile> scan(TableEngine reader, long version) {
+    List<DataFile> files = new ArrayList<>();
+    ByteString token = ByteString.EMPTY;
+    do {
+      ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(version).setResumeToken(token);
+      ReadResponse page = reader.read(request.setPredicate(bind(Predicates.alwaysTrue())).build()).join();
+      files.addAll(FileList.fromBytes(page.getFiles()));
+      token = page.getResumeToken();
+    } while (!token.isEmpty());
+    return files;
+  }
+
+  private Upload allocateUpload() {
+    return new Upload(leaseId, uploadNumber.incrementAndGet());
+  }
+}
