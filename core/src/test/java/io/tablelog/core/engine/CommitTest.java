@@ -31,16 +31,21 @@ final class CommitTest {
 
   @Test
   void commitsEachBatchOnceAcrossCompetingWriters() {
-    List<TableEngine> writers = List.of(table.engine, table.startEngine("a:1"), table.startEngine("b:1"));
+    List<TableEngine> writers =
+        List.of(table.engine, table.startEngine("a:1"), table.startEngine("b:1"));
     List<CompletableFuture<CommitResponse>> responses = new ArrayList<>();
     for (int batch = 0; batch < 300; batch++) {
       for (TableEngine writer : writers) {
-        responses.add(writer.commit(table.createAppend("stream", batch, table.createFiles(batch % 5, 1)).build()));
+        responses.add(
+            writer.commit(
+                table.createAppend("stream", batch, table.createFiles(batch % 5, 1)).build()));
       }
     }
     for (int batch = 0; batch < 300; batch++) {
       List<Accepted> copies =
-          responses.subList(3 * batch, 3 * batch + 3).stream().map(response -> response.join().getAccepted()).toList();
+          responses.subList(3 * batch, 3 * batch + 3).stream()
+              .map(response -> response.join().getAccepted())
+              .toList();
       assertThat(copies).extracting(Accepted::getVersion).containsOnly(copies.get(0).getVersion());
       assertThat(copies).filteredOn(Accepted::getDuplicate).hasSize(2);
     }
@@ -52,44 +57,64 @@ final class CommitTest {
     long expectedVersion = append("stream", 7, 0).getAccepted().getVersion();
     table.engine.writeCheckpoint().join();
     TableEngine successor = table.startEngine("");
-    Accepted late = successor.commit(table.createAppend("stream", 6, table.createFiles(0, 1)).build()).join().getAccepted();
+    Accepted late =
+        successor
+            .commit(table.createAppend("stream", 6, table.createFiles(0, 1)).build())
+            .join()
+            .getAccepted();
     successor.writeCheckpoint().join();
-    Accepted retry = successor.commit(table.createAppend("stream", 7, table.createFiles(0, 1)).build()).join().getAccepted();
+    Accepted retry =
+        successor
+            .commit(table.createAppend("stream", 7, table.createFiles(0, 1)).build())
+            .join()
+            .getAccepted();
 
     assertThat(late).isEqualTo(Accepted.newBuilder().setVersion(expectedVersion + 1).build());
-    assertThat(retry).isEqualTo(Accepted.newBuilder().setVersion(expectedVersion).setDuplicate(true).build());
+    assertThat(retry)
+        .isEqualTo(Accepted.newBuilder().setVersion(expectedVersion).setDuplicate(true).build());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, STAGED_FILE_COUNT})
   void refusesOnlyTheReaderOfAChangedPartition(int fileCount) {
     long readVersion = table.getVersion();
-    long changeVersion = table.commit(table.createAppend("stream", 0, table.createFiles(3, fileCount))).getAccepted().getVersion();
+    long changeVersion =
+        table
+            .commit(table.createAppend("stream", 0, table.createFiles(3, fileCount)))
+            .getAccepted()
+            .getVersion();
     table.engine.writeCheckpoint().join();
     TableEngine successor = table.startEngine("");
 
     Refusal refusal = successor.commit(createReader(0, readVersion, 3).build()).join().getRefusal();
     assertThat(refusal.getVersion()).isEqualTo(changeVersion);
     assertThat(refusal.getReason()).isEqualTo(Reason.CONFLICT);
-    assertThat(successor.commit(createReader(1, readVersion, 4).build()).join().hasAccepted()).isTrue();
+    assertThat(successor.commit(createReader(1, readVersion, 4).build()).join().hasAccepted())
+        .isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, STAGED_FILE_COUNT})
   void letsOneOfTwoConcurrentCompactionsRemoveAFile(int fileCount) {
     List<DataFile> inputs = table.createFiles(3, fileCount);
-    long readVersion = table.commit(table.createAppend("stream", 0, inputs)).getAccepted().getVersion();
+    long readVersion =
+        table.commit(table.createAppend("stream", 0, inputs)).getAccepted().getVersion();
     List<CommitRequest> compactions = new ArrayList<>();
     for (int batch = 0; batch < 2; batch++) {
       compactions.add(
-          table.createChange("compactor", batch, Kind.COMPACTION, table.createFiles(3, fileCount), inputs)
+          table
+              .createChange(
+                  "compactor", batch, Kind.COMPACTION, table.createFiles(3, fileCount), inputs)
               .setReadVersion(readVersion)
               .build());
     }
-    List<CompletableFuture<CommitResponse>> responses = compactions.stream().map(table.engine::commit).toList();
+    List<CompletableFuture<CommitResponse>> responses =
+        compactions.stream().map(table.engine::commit).toList();
 
     assertThat(responses).filteredOn(response -> response.join().hasAccepted()).hasSize(1);
-    assertThat(scan(table.engine, table.getVersion())).hasSize(fileCount).doesNotContain(inputs.get(0));
+    assertThat(scan(table.engine, table.getVersion()))
+        .hasSize(fileCount)
+        .doesNotContain(inputs.get(0));
     assertThat(table.commit(createReader(0, readVersion, 3)).hasAccepted()).isTrue();
   }
 
@@ -98,9 +123,12 @@ final class CommitTest {
     List<DataFile> files = table.createFiles(0, 1);
     long version = table.commit(table.createAppend("stream", 0, files)).getAccepted().getVersion();
     CommitRequest.Builder removal =
-        table.createChange("job", 0, Kind.WRITE, List.of(), table.createFiles(0, 1)).setReadVersion(version);
+        table
+            .createChange("job", 0, Kind.WRITE, List.of(), table.createFiles(0, 1))
+            .setReadVersion(version);
 
-    assertThat(table.commit(table.createAppend("stream", 1, files)).getRefusal().getReason()).isEqualTo(Reason.ALREADY_ADDED);
+    assertThat(table.commit(table.createAppend("stream", 1, files)).getRefusal().getReason())
+        .isEqualTo(Reason.ALREADY_ADDED);
     assertThat(table.commit(removal).getRefusal().getReason()).isEqualTo(Reason.FILE_NOT_LIVE);
   }
 
@@ -109,27 +137,50 @@ final class CommitTest {
     CommitRequest.Builder original = table.createAppend("stream", 0, table.createFiles(0, 1));
     CommitRequest.Builder uncommitted = table.createAppend("stream", 1, table.createFiles(0, 1));
     long closedLeaseId = table.openLease(false);
-    table.commit(createRequest(LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(closedLeaseId))));
+    table.commit(
+        createRequest(
+            LogRecord.newBuilder()
+                .setCloseLease(CloseLease.newBuilder().setLeaseId(closedLeaseId))));
     TableEngine stale = table.startEngine("stale:1");
     stale.confirmHead().join();
     long expectedVersion = table.commit(original).getAccepted().getVersion();
-    original.getRecordBuilder().getEntryBuilder().getDataBuilder().setTransactionLeaseId(closedLeaseId);
-    uncommitted.getRecordBuilder().getEntryBuilder().getDataBuilder().setTransactionLeaseId(closedLeaseId);
+    original
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .setTransactionLeaseId(closedLeaseId);
+    uncommitted
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .setTransactionLeaseId(closedLeaseId);
 
-    assertThat(stale.commit(original.build()).join().getAccepted().getVersion()).isEqualTo(expectedVersion);
-    assertThat(stale.commit(uncommitted.build()).join().getRefusal().getReason()).isEqualTo(Reason.LEASE_CLOSED);
+    assertThat(stale.commit(original.build()).join().getAccepted().getVersion())
+        .isEqualTo(expectedVersion);
+    assertThat(stale.commit(uncommitted.build()).join().getRefusal().getReason())
+        .isEqualTo(Reason.LEASE_CLOSED);
   }
 
   @Test
   void delaysMatchingAppendsUntilTheReservationHolderCommits() {
     long holderLeaseId = table.openLease(true);
     Reservation.Builder reservation =
-        Reservation.newBuilder().setPredicate(bind(Predicates.equal("day", 3L))).setDurationMs(120_000);
+        Reservation.newBuilder()
+            .setPredicate(bind(Predicates.equal("day", 3L)))
+            .setDurationMs(120_000);
     table.commit(
         createRequest(
-            LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(holderLeaseId).setReservation(reservation))));
+            LogRecord.newBuilder()
+                .setRenewLease(
+                    RenewLease.newBuilder()
+                        .setLeaseId(holderLeaseId)
+                        .setReservation(reservation))));
     CommitRequest.Builder holder = createReader(0, table.getVersion(), 3);
-    holder.getRecordBuilder().getEntryBuilder().getDataBuilder().setTransactionLeaseId(holderLeaseId);
+    holder
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .setTransactionLeaseId(holderLeaseId);
 
     assertThat(append("stream", 0, 3).getRetryAfterMs()).isPositive();
     assertThat(append("stream", 1, 4).hasAccepted()).isTrue();

@@ -39,7 +39,8 @@ final class RecoveryTest {
   void readsEveryVersion() {
     TableEngine reader = table.startEngine("");
     for (int version = 1; version <= HEAD_VERSION; version += 13) {
-      assertThat(scan(reader, version)).containsExactlyInAnyOrderElementsOf(files.subList(0, version - 1));
+      assertThat(scan(reader, version))
+          .containsExactlyInAnyOrderElementsOf(files.subList(0, version - 1));
     }
   }
 
@@ -54,17 +55,27 @@ final class RecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rebuildsFromTheLogWhenCheckpointsAreDamaged(boolean keepsNewestManifest) {
-    String manifestKey = table.engine.confirmHead().join().getHeader().getCheckpoint().getManifest().getKey();
+    String manifestKey =
+        table.engine.confirmHead().join().getHeader().getCheckpoint().getManifest().getKey();
     for (ObjectInfo object : table.store.list(TestTable.NAME + "/metadata/", "").join().objects()) {
       if (!keepsNewestManifest || !object.key().endsWith(manifestKey)) {
         table.store.put(object.key(), new byte[3]).join();
       }
     }
-    assertThat(table.engine.verify().join().problems()).singleElement().asString().contains("checkpoint");
+    assertThat(table.engine.verify().join().problems())
+        .singleElement()
+        .asString()
+        .contains("checkpoint");
 
     TableEngine writer = table.startEngine("");
     assertThat(scan(writer, HEAD_VERSION)).containsExactlyInAnyOrderElementsOf(files);
-    assertThat(writer.commit(table.createAppend("stream", 5, List.of()).build()).join().getAccepted().getVersion()).isEqualTo(7);
+    assertThat(
+            writer
+                .commit(table.createAppend("stream", 5, List.of()).build())
+                .join()
+                .getAccepted()
+                .getVersion())
+        .isEqualTo(7);
     writer.writeCheckpoint().join();
     writer.awaitCheckpoint().join();
     assertThat(writer.verify().join().problems()).isEmpty();
@@ -73,12 +84,17 @@ final class RecoveryTest {
   @Test
   void reportsACorruptLogObjectAndAMissingFile() {
     table.store.delete(List.of(TestTable.NAME + "/" + files.get(9).getPath())).join();
-    assertThat(table.engine.verify().join().problems()).singleElement().asString().contains(files.get(9).getPath());
+    assertThat(table.engine.verify().join().problems())
+        .singleElement()
+        .asString()
+        .contains(files.get(9).getPath());
 
-    String key = TestTable.NAME + "/" + LogFile.getKey(table.engine.confirmHead().join().getSequence());
+    String key =
+        TestTable.NAME + "/" + LogFile.getKey(table.engine.confirmHead().join().getSequence());
     byte[] bytes = table.store.get(key).join().orElseThrow().bytes();
     bytes[bytes.length - 1] ^= 1;
     table.store.put(key, bytes).join();
-    assertThatThrownBy(() -> table.startEngine("").confirmHead().join()).hasMessageContaining("checksum");
+    assertThatThrownBy(() -> table.startEngine("").confirmHead().join())
+        .hasMessageContaining("checksum");
   }
 }

@@ -41,7 +41,9 @@ final class TestTable {
 
   TestTable() {
     Entry.Builder create =
-        Entry.newBuilder().setBatch(BatchKey.newBuilder().setWriterId("creator")).setCreate(DEFINITION.toProto());
+        Entry.newBuilder()
+            .setBatch(BatchKey.newBuilder().setWriterId("creator"))
+            .setCreate(DEFINITION.toProto());
     commit(createRequest(LogRecord.newBuilder().setEntry(create)));
     leaseId = openLease(false);
   }
@@ -49,13 +51,18 @@ final class TestTable {
   /** Returns the engine of a new process, which writes a checkpoint every 16 log objects. */
   TableEngine startEngine(String serverAddress) {
     EngineSettings settings =
-        EngineSettings.createDefault().withServerAddress(serverAddress).withCheckpointInterval(16, Long.MAX_VALUE);
+        EngineSettings.createDefault()
+            .withServerAddress(serverAddress)
+            .withCheckpointInterval(16, Long.MAX_VALUE);
     return new EnginePool(store, SystemScheduler.getInstance(), settings).getEngine(NAME);
   }
 
   long openLease(boolean pinsVersion) {
-    OpenLease.Builder lease = OpenLease.newBuilder().setTimeoutMs(60_000).setPinsVersion(pinsVersion);
-    return commit(createRequest(LogRecord.newBuilder().setOpenLease(lease))).getAccepted().getLeaseId();
+    OpenLease.Builder lease =
+        OpenLease.newBuilder().setTimeoutMs(60_000).setPinsVersion(pinsVersion);
+    return commit(createRequest(LogRecord.newBuilder().setOpenLease(lease)))
+        .getAccepted()
+        .getLeaseId();
   }
 
   CommitResponse commit(CommitRequest.Builder request) {
@@ -84,15 +91,21 @@ final class TestTable {
   }
 
   CommitRequest.Builder createChange(
-      String writerId, long batchNumber, DataChange.Kind kind, List<DataFile> added, List<DataFile> removed) {
+      String writerId,
+      long batchNumber,
+      DataChange.Kind kind,
+      List<DataFile> added,
+      List<DataFile> removed) {
     PartWriter writer = new PartWriter(engine.getParts(), allocateUpload());
     DataChange.Builder change =
         DataChange.newBuilder()
             .setKind(kind)
             .setAdded(FileSets.stage(added, writer).join())
             .setRemoved(FileSets.stage(removed, writer).join());
-    BatchKey.Builder batch = BatchKey.newBuilder().setIncarnation(1).setWriterId(writerId).setBatchNumber(batchNumber);
-    return createRequest(LogRecord.newBuilder().setEntry(Entry.newBuilder().setBatch(batch).setData(change)));
+    BatchKey.Builder batch =
+        BatchKey.newBuilder().setIncarnation(1).setWriterId(writerId).setBatchNumber(batchNumber);
+    return createRequest(
+        LogRecord.newBuilder().setEntry(Entry.newBuilder().setBatch(batch).setData(change)));
   }
 
   static CommitRequest.Builder createRequest(LogRecord.Builder record) {
@@ -107,8 +120,10 @@ final class TestTable {
     List<DataFile> files = new ArrayList<>();
     ByteString token = ByteString.EMPTY;
     do {
-      ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(version).setResumeToken(token);
-      ReadResponse page = reader.read(request.setPredicate(bind(Predicates.alwaysTrue())).build()).join();
+      ReadRequest.Builder request =
+          ReadRequest.newBuilder().setVersion(version).setResumeToken(token);
+      ReadResponse page =
+          reader.read(request.setPredicate(bind(Predicates.alwaysTrue())).build()).join();
       files.addAll(FileList.fromBytes(page.getFiles()));
       token = page.getResumeToken();
     } while (!token.isEmpty());
