@@ -60,8 +60,8 @@ public final class HistoryChecker {
   public CompletableFuture<Optional<Refusal>> findEarlyConflict(CommitRequest request) {
     RequestValidator.validateFileSets(request.getRecord().getEntry().getData());
     return LoadedCommit.load(request, parts)
-        .thenCombine(probe.confirm(), (commit, state) -> checkEarly(request, commit, state))
-        .thenCompose(refusal -> refusal);
+        .thenCompose(
+            commit -> probe.confirm().thenCompose(state -> checkEarly(request, commit, state)));
   }
 
   /** Returns whether {@link #check} has anything to do for {@code commit}. */

@@ -3,6 +3,7 @@ package io.tablelog.core.commit;
 import com.google.errorprone.annotations.FormatMethod;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the negative answers to a commit request. */
 final class Refusals {
@@ -15,7 +16,7 @@ final class Refusals {
 
   /** Rejects a malformed request unless {@code condition} holds. */
   @FormatMethod
-  static void require(boolean condition, String format, Object... arguments) {
+  static void require(boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new ServiceException(
           ServiceException.Code.INVALID_REQUEST, format.formatted(arguments));

@@ -6,10 +6,9 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +31,11 @@ public final class HeadProbe {
   private final LogFollower follower;
   private final Scheduler scheduler;
 
-  /** The futures of the callers that a probe in flight serves, oldest first. */
-  private final Queue<CompletableFuture<Void>> served = new ArrayDeque<>();
+  /** The futures of the callers that each probe in flight serves, by the probe's number. */
+  private final TreeMap<Long, CompletableFuture<Void>> served = new TreeMap<>();
 
   private @Nullable CompletableFuture<Void> waiting;
+  private long probeCount;
   private int inFlightCount;
   private boolean timerRunning;
   private long lastProbeNanos;
@@ -58,7 +58,7 @@ public final class HeadProbe {
     }
     CompletableFuture<Void> loading;
     synchronized (this) {
-      loading = served.peek();
+      loading = served.isEmpty() ? null : served.firstEntry().getValue();
     }
     return loading == null ? confirm() : loading.thenApply(unused -> follower.getState());
   }
@@ -109,7 +109,7 @@ public final class HeadProbe {
   }
 
   private void startProbeIfDue() {
-    CompletableFuture<Void> callers;
+    long probeNumber;
     long startNanos;
     int windowSize;
     synchronized (this) {
@@ -123,17 +123,17 @@ public final class HeadProbe {
         startTimer(Duration.ofNanos(delayNanos));
         return;
       }
-      callers = waiting;
+      probeNumber = ++probeCount;
+      served.put(probeNumber, waiting);
       waiting = null;
-      served.add(callers);
       inFlightCount++;
       lastProbeNanos = startNanos;
       windowSize = chooseWindowSize(startNanos);
     }
     Futures.observe(
         Futures.call(() -> follower.catchUp(windowSize)),
-        unused -> finishProbe(callers, startNanos, null),
-        failure -> finishProbe(callers, startNanos, failure));
+        unused -> finishProbe(probeNumber, startNanos, null),
+        failure -> finishProbe(probeNumber, startNanos, failure));
   }
 
   /** On a table that is being written, the next object often exists, so probe past it at once. */
@@ -159,30 +159,36 @@ public final class HeadProbe {
     }
   }
 
-  private void finishProbe(
-      CompletableFuture<Void> callers, long startNanos, @Nullable Throwable failure) {
-    List<CompletableFuture<Void>> confirmed = new ArrayList<>();
+  private void finishProbe(long probeNumber, long startNanos, @Nullable Throwable failure) {
+    List<CompletableFuture<Void>> answered;
     synchronized (this) {
       inFlightCount--;
       if (failure == null) {
-        long sequence = follower.getState().getSequence();
-        if (everConfirmed && sequence != lastFoundSequence) {
-          lastChangeNanos = startNanos;
-          changeSeen = true;
-        }
-        lastFoundSequence = sequence;
-        recordConfirmation(startNanos);
-        while (served.contains(callers)) {
-          confirmed.add(served.remove());
-        }
+        recordHead(startNanos);
+      }
+      // A success also serves the callers of earlier probes.
+      Map<Long, CompletableFuture<Void>> callers =
+          served.subMap(failure == null ? 0 : probeNumber, probeNumber + 1);
+      answered = List.copyOf(callers.values());
+      callers.clear();
+    }
+    for (CompletableFuture<Void> future : answered) {
+      if (failure == null) {
+        future.complete(null);
       } else {
-        served.remove(callers);
+        future.completeExceptionally(failure);
       }
     }
-    confirmed.forEach(future -> future.complete(null));
-    if (failure != null) {
-      callers.completeExceptionally(failure);
-    }
     startProbeIfDue();
+  }
+
+  private void recordHead(long startNanos) {
+    long sequence = follower.getState().getSequence();
+    if (everConfirmed && sequence != lastFoundSequence) {
+      lastChangeNanos = startNanos;
+      changeSeen = true;
+    }
+    lastFoundSequence = sequence;
+    recordConfirmation(startNanos);
   }
 }
