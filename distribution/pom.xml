@@ -16,6 +16,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.tablelog</groupId>
       <artifactId>tablelog-bench</artifactId>
     </dependency>

@@ -40,11 +40,11 @@ class ArchitectureTest {
           entry("core", List.of("storage")),
           entry("protocol", List.of("core")),
           entry("client", List.of("protocol", "storage-s3")),
-          entry("parquet", List.of("client")),
-          entry("data", List.of("parquet")),
-          entry("server", List.of("client")),
-          entry("spark", List.of("data")),
-          entry("flink", List.of("parquet")),
+          entry("jobs", List.of("client")),
+          entry("data", List.of("jobs")),
+          entry("server", List.of("jobs")),
+          entry("spark", List.of("jobs")),
+          entry("flink", List.of("jobs")),
           entry("cli", List.of("data", "server", "simulator")),
           entry("bench", List.of("cli")));
 

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,8 +74,7 @@ public final class Main implements Invocation {
           RestoreCommand.class,
           LeasesCommand.class,
           ClusterCommand.class,
-          StorageNodeCommand.class,
-          CommandLine.HelpCommand.class);
+          StorageNodeCommand.class);
 
   @Mixin private final GlobalOptions options;
   private final Console console;
@@ -130,8 +130,7 @@ public final class Main implements Invocation {
         .setExecutionExceptionHandler(
             (failure, command, result) -> ErrorReporter.reportFailure(root, failure));
     try {
-      return commandLine.execute(
-          arguments.isEmpty() ? new String[] {"--help"} : arguments.toArray(String[]::new));
+      return commandLine.execute(expandHelp(arguments).toArray(String[]::new));
     } catch (OutOfMemoryError | StackOverflowError e) {
       return ErrorReporter.reportFailure(root, e);
     }
@@ -156,7 +155,15 @@ public final class Main implements Invocation {
         commands.stream()
             .filter(command -> arguments.contains(command.getAnnotation(Command.class).name()))
             .toList();
-    return namedCommands.isEmpty() || arguments.contains("help") ? commands : namedCommands;
+    return namedCommands.isEmpty() ? commands : namedCommands;
+  }
+
+  /** Treats no arguments as "--help", and "help COMMAND" as "COMMAND --help". */
+  private static List<String> expandHelp(List<String> arguments) {
+    if (!arguments.isEmpty() && !arguments.get(0).equals("help")) {
+      return arguments;
+    }
+    return Stream.concat(arguments.stream().skip(1), Stream.of("--help")).toList();
   }
 
   private static Duration convertDuration(String text) {
