@@ -39,7 +39,7 @@ public final class AsyncCatalog {
   private final Supplier<TableService> services;
   private final ClientSettings settings;
   private final LeaseManager leases;
-  private final PartCache partCache = new PartCache(PART_CACHE_BYTE_COUNT);
+  private final PartCache partCache;
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
   public AsyncCatalog(
@@ -53,6 +53,17 @@ public final class AsyncCatalog {
       ObjectStore warehouse,
       Supplier<TableService> services,
       ClientSettings settings) {
+    this(scheduler, warehouse, services, settings, new PartCache(PART_CACHE_BYTE_COUNT));
+  }
+
+  /** Creates a catalog whose staged file lists use {@code partCache} and its part size. */
+  public AsyncCatalog(
+      Scheduler scheduler,
+      ObjectStore warehouse,
+      Supplier<TableService> services,
+      ClientSettings settings,
+      PartCache partCache) {
+    this.partCache = partCache;
     this.scheduler = scheduler;
     this.warehouse = new HedgingObjectStore(warehouse, scheduler);
     this.services = services;

@@ -33,8 +33,14 @@ public final class EnginePool implements TableService {
 
   /** Creates a pool over {@code warehouse}, to which it adds retries and hedging. */
   public EnginePool(ObjectStore warehouse, Scheduler scheduler, EngineSettings settings) {
+    this(warehouse, scheduler, settings, PartCache.DEFAULT_PART_BYTE_COUNT);
+  }
+
+  /** Creates a pool that writes index parts of about {@code partByteCount} bytes. */
+  public EnginePool(
+      ObjectStore warehouse, Scheduler scheduler, EngineSettings settings, int partByteCount) {
     this.store = new HedgingObjectStore(warehouse, scheduler);
-    this.resources = EngineResources.create(settings, scheduler);
+    this.resources = EngineResources.create(settings, scheduler, partByteCount);
   }
 
   /** Returns the engine of {@code table}, which need not exist. Does no I/O. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class PartCache {
+  public static final int DEFAULT_PART_BYTE_COUNT = 2 << 20;
+
   private static final int MIN_PART_BYTE_COUNT = 128;
   private static final int MAX_PART_BYTE_COUNT = 2 << 20;
   private static final int ENTRY_OVERHEAD_BYTE_COUNT = 256;
@@ -37,7 +39,7 @@ public final class PartCache {
 
   /** Creates a cache that retains at most {@code maxByteCount} bytes. */
   public PartCache(long maxByteCount) {
-    this(maxByteCount, MAX_PART_BYTE_COUNT);
+    this(maxByteCount, DEFAULT_PART_BYTE_COUNT);
   }
 
   /**

@@ -1,0 +1,74 @@
+package io.tablelog.core.cleanup;
+
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableService;
+import io.tablelog.storage.ObjectInfo;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The collaborators of one pass, and the I/O that its phases share. */
+record CleanupContext(
+    TableEngine engine,
+    TableService committer,
+    String tableName,
+    Scheduler scheduler,
+    CleanupOptions options,
+    ObjectDeleter deleter) {
+  /** The number of storage requests or commits that one phase keeps in flight. */
+  static final int CONCURRENCY = 32;
+
+  /** Commits a control record and yields whether it was accepted. A dry run accepts all. */
+  CompletableFuture<Boolean> commitRecord(LogRecord.Builder record) {
+    if (options.dryRun()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return committer
+        .commit(CommitRequest.newBuilder().setTable(tableName).setRecord(record).build())
+        .thenApply(CommitResponse::hasAccepted);
+  }
+
+  /** Passes every file of {@code files} to {@code visitor}, on the background executor. */
+  CompletableFuture<Void> visitFiles(FileSet files, Consumer<DataFile> visitor) {
+    if (files.getFileCount() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return FileSets.load(files, engine.getParts(), part -> true)
+        .thenAcceptAsync(
+            lists -> lists.forEach(list -> list.forEach(visitor)),
+            scheduler.getBackgroundExecutor());
+  }
+
+  /** Passes the objects under {@code prefix} to {@code visitor}, one page at a time. */
+  CompletableFuture<Void> visitListing(
+      String prefix, Function<List<ObjectInfo>, CompletableFuture<Void>> visitor) {
+    String[] startAfter = {""};
+    return Futures.loop(
+        () ->
+            engine
+                .getStore()
+                .list(prefix, startAfter[0])
+                .thenCompose(
+                    page -> {
+                      if (page.truncated()) {
+                        startAfter[0] = page.objects().get(page.objects().size() - 1).key();
+                      }
+                      return visitor.apply(page.objects()).thenApply(unused -> page.truncated());
+                    }));
+  }
+
+  /** Applies {@code operation} to the {@code inputs} in order, one at a time. */
+  static <T> CompletableFuture<Void> runInOrder(
+      List<T> inputs, Function<T, CompletableFuture<Void>> operation) {
+    return Futures.mapConcurrently(inputs, 1, operation).thenAccept(unused -> {});
+  }
+}

@@ -1,0 +1,32 @@
+package io.tablelog.core.cleanup;
+
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.Retention;
+import io.tablelog.core.state.TableState;
+import java.util.List;
+
+/**
+ * The committed decisions on which deletions rest. They are irreversible, so a snapshot of any age
+ * is safe to act on.
+ *
+ * @param retention that of {@code state}, or in a dry run the one that would be committed
+ * @param assumedClosedLeases in a dry run, the open leases that would be closed; otherwise empty
+ */
+record CleanupSnapshot(TableState state, Retention retention, List<Lease> assumedClosedLeases) {
+  CleanupProgress getProgress() {
+    return state.getHeader().getCleanupProgress();
+  }
+
+  boolean isClosed(long leaseId) {
+    return leaseId <= state.getHeader().getLastLeaseId()
+        && (!state.getLeases().containsKey(leaseId)
+            || assumedClosedLeases.stream().anyMatch(lease -> lease.getId() == leaseId));
+  }
+
+  /** Returns false for the path of an imported file, and for any key that Tablelog did not name. */
+  boolean isUnderClosedLease(String key) {
+    return Upload.parse(key).filter(upload -> isClosed(upload.leaseId())).isPresent();
+  }
+}

@@ -1,0 +1,173 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.Retention;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.storage.ObjectInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lists each lease that closed since the last pass. Deletes its orphans, and its removed files that
+ * earlier passes skipped because it was open.
+ */
+final class ClosedLeaseSweep {
+  private static final int LEASES_PER_STEP = 2000;
+
+  /** A lease's objects, split by whether a record consumed their upload. */
+  private record Listing(Lease lease, List<ObjectInfo> consumedData, List<ObjectInfo> unconsumed) {
+    boolean matchesDigest() {
+      return consumedData.stream().mapToLong(object -> Upload.hashKey(object.key())).sum()
+          == lease.getDataKeyDigest();
+    }
+  }
+
+  private final CleanupContext context;
+  private final CleanupSnapshot snapshot;
+  private final GarbageChain chain;
+  private final List<Lease> pendingLeases;
+
+  ClosedLeaseSweep(CleanupContext context, CleanupSnapshot snapshot) {
+    this.context = context;
+    this.snapshot = snapshot;
+    this.chain = new GarbageChain(context.engine().getLog());
+    this.pendingLeases = new ArrayList<>(snapshot.assumedClosedLeases());
+  }
+
+  CompletableFuture<Void> sweepLeases() {
+    long headSequence = snapshot.state().getSequence();
+    return chain
+        .visitObjects(
+            snapshot.getProgress().getSweptSequence() + 1,
+            headSequence,
+            file -> {
+              pendingLeases.addAll(file.body().getClosedLeasesList());
+              return pendingLeases.size() < LEASES_PER_STEP
+                  ? completedFuture(null)
+                  : sweepPendingLeases(file.getSequence());
+            })
+        .thenCompose(
+            unused ->
+                pendingLeases.isEmpty() ? completedFuture(null) : sweepPendingLeases(headSequence));
+  }
+
+  private CompletableFuture<Void> sweepPendingLeases(long throughSequence) {
+    LogRecord.Builder progress =
+        LogRecord.newBuilder()
+            .setRecordCleanup(CleanupProgress.newBuilder().setSweptSequence(throughSequence));
+    return Futures.mapConcurrently(pendingLeases, CleanupContext.CONCURRENCY, this::listLease)
+        .thenCompose(
+            listings -> deleteOrphans(listings).thenCompose(unused -> deleteSkippedFiles(listings)))
+        .thenCompose(unused -> context.commitRecord(progress))
+        .thenRun(pendingLeases::clear);
+  }
+
+  private CompletableFuture<Listing> listLease(Lease lease) {
+    Listing listing = new Listing(lease, new ArrayList<>(), new ArrayList<>());
+    return Futures.mapConcurrently(
+            List.of(Upload.DATA_PREFIX, Upload.METADATA_PREFIX),
+            2,
+            prefix ->
+                context.visitListing(
+                    prefix + lease.getId() + "/",
+                    objects -> {
+                      classifyObjects(objects, listing);
+                      return completedFuture(null);
+                    }))
+        .thenApply(unused -> listing);
+  }
+
+  private synchronized void classifyObjects(List<ObjectInfo> objects, Listing listing) {
+    for (ObjectInfo object : objects) {
+      Upload upload = Upload.parse(object.key()).orElse(null);
+      if (upload == null) {
+        continue;
+      }
+      if (!ConsumedUploads.contains(listing.lease(), upload.number())) {
+        listing.unconsumed().add(object);
+      } else if (object.key().startsWith(Upload.DATA_PREFIX)) {
+        listing.consumedData().add(object);
+      }
+    }
+  }
+
+  /** Reads a lease's commits only if its consumed uploads hold other keys than they added. */
+  private CompletableFuture<Void> deleteOrphans(List<Listing> listings) {
+    Map<String, ObjectInfo> orphans = new LinkedHashMap<>();
+    RangeSet<Long> commitSequences = TreeRangeSet.create();
+    Set<Long> unmatchedLeaseIds = new HashSet<>();
+    for (Listing listing : listings) {
+      listing.unconsumed().forEach(object -> orphans.put(object.key(), object));
+      if (!listing.consumedData().isEmpty() && !listing.matchesDigest()) {
+        Lease lease = listing.lease();
+        listing.consumedData().forEach(object -> orphans.put(object.key(), object));
+        commitSequences.add(
+            Range.closed(lease.getFirstCommitSequence(), lease.getLastCommitSequence()));
+        unmatchedLeaseIds.add(lease.getId());
+      }
+    }
+    return CleanupContext.runInOrder(
+            List.copyOf(commitSequences.asRanges()),
+            range ->
+                context
+                    .engine()
+                    .getLog()
+                    .visitRange(
+                        range.lowerEndpoint(),
+                        range.upperEndpoint(),
+                        file ->
+                            excludeAddedFiles(file, unmatchedLeaseIds, orphans)
+                                .thenApply(unused -> true)))
+        .thenCompose(unused -> context.deleter().deleteOrphans(List.copyOf(orphans.values())));
+  }
+
+  private CompletableFuture<Void> excludeAddedFiles(
+      LogFile file, Set<Long> leaseIds, Map<String, ObjectInfo> orphans) {
+    return CleanupContext.runInOrder(
+        file.getEntries().stream().filter(entry -> usesAnyLease(entry, leaseIds)).toList(),
+        entry ->
+            context.visitFiles(
+                entry.getData().getAdded(), added -> orphans.remove(added.getPath())));
+  }
+
+  private CompletableFuture<Void> deleteSkippedFiles(List<Listing> listings) {
+    Retention deletedThrough = snapshot.getProgress().getDeletedThrough();
+    Set<String> keys = new HashSet<>();
+    long firstSequence = deletedThrough.getSequence() + 1;
+    for (Listing listing : listings) {
+      if (!listing.consumedData().isEmpty()
+          && listing.lease().getFirstCommitSequence() <= deletedThrough.getSequence()) {
+        listing.consumedData().forEach(object -> keys.add(object.key()));
+        firstSequence = Math.min(firstSequence, listing.lease().getFirstCommitSequence());
+      }
+    }
+    RemovedFiles removed = new RemovedFiles(context, snapshot, keys::contains);
+    return chain
+        .visitObjects(
+            firstSequence,
+            deletedThrough.getSequence(),
+            file -> removed.addRemovals(file, 0, deletedThrough.getVersion()))
+        .thenCompose(unused -> removed.deleteFiles());
+  }
+
+  private static boolean usesAnyLease(Entry entry, Set<Long> leaseIds) {
+    return entry.getData().getUploadsList().stream()
+        .anyMatch(upload -> leaseIds.contains(upload.getLeaseId()));
+  }
+}

@@ -1,0 +1,159 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Lists every closed lease, to find the objects that arrived after their lease was swept and the
+ * files of dropped incarnations.
+ */
+final class FullSweep {
+  /** Its modification time is the end of the last full sweep. */
+  private static final String MARKER_KEY = "cleanup_sweep";
+
+  private static final Duration INTERVAL = Duration.ofDays(7);
+  private static final long SEQUENCES_PER_SEARCH = 1 << 16;
+
+  private final CleanupContext context;
+  private final CleanupSnapshot snapshot;
+  private final ObjectStore store;
+  private final Supplier<CompletableFuture<Void>> sweep = Suppliers.memoize(this::sweepTable);
+
+  FullSweep(CleanupContext context, CleanupSnapshot snapshot) {
+    this.context = context;
+    this.snapshot = snapshot;
+    this.store = context.engine().getStore();
+  }
+
+  CompletableFuture<Void> sweepOnce() {
+    return sweep.get();
+  }
+
+  /** Sweeps if a whole interval has passed since the last full sweep or the table's creation. */
+  CompletableFuture<Void> sweepIfDue() {
+    Instant dueBefore = context.scheduler().getWallTime().minus(INTERVAL);
+    return readLastSweepTime()
+        .thenCompose(last -> last.isBefore(dueBefore) ? sweepOnce() : completedFuture(null));
+  }
+
+  private CompletableFuture<Instant> readLastSweepTime() {
+    return store
+        .head(MARKER_KEY)
+        .thenCompose(
+            marker -> marker.isPresent() ? completedFuture(marker) : store.head(LogFile.getKey(1)))
+        .thenApply(object -> object.map(ObjectInfo::lastModified).orElse(Instant.EPOCH));
+  }
+
+  private CompletableFuture<Void> sweepTable() {
+    return RetainedFiles.load(context, snapshot)
+        .thenCompose(this::sweepData)
+        .thenCompose(unused -> readLastSweepTime())
+        .thenCompose(
+            last ->
+                sweepMetadata(context.options().fullSweep() ? Instant.MIN : last.minus(INTERVAL)))
+        .thenCompose(
+            unused ->
+                context.options().dryRun()
+                    ? completedFuture(null)
+                    : store.put(MARKER_KEY, new byte[0]));
+  }
+
+  private CompletableFuture<Void> sweepData(RetainedFiles retained) {
+    return visitClosedLeases(
+        Upload.DATA_PREFIX,
+        (leaseId, objects) ->
+            deleteMatches(
+                objects, key -> snapshot.isUnderClosedLease(key) && !retained.mayContain(key)));
+  }
+
+  /**
+   * Staged file lists are permanent, so a metadata object is an orphan only if no record consumed
+   * its upload. The log object that closed its lease says so. Ignoring the objects that earlier
+   * sweeps saw limits how far back the search for that log object goes.
+   */
+  private CompletableFuture<Void> sweepMetadata(Instant modifiedAfter) {
+    ListMultimap<Long, ObjectInfo> undecided =
+        Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
+    long[] lastSequence = {snapshot.state().getSequence()};
+    Function<LogFile, CompletableFuture<Void>> sweepClosedLeases =
+        file ->
+            CleanupContext.runInOrder(
+                file.body().getClosedLeasesList(),
+                lease ->
+                    deleteMatches(
+                        undecided.removeAll(lease.getId()), key -> isUnconsumed(lease, key)));
+    return visitClosedLeases(
+            Upload.METADATA_PREFIX,
+            (leaseId, objects) -> {
+              objects.stream()
+                  .filter(object -> object.lastModified().isAfter(modifiedAfter))
+                  .forEach(object -> undecided.put(leaseId, object));
+              return completedFuture(null);
+            })
+        .thenCompose(
+            unused ->
+                Futures.loop(
+                    () -> {
+                      long last = lastSequence[0];
+                      lastSequence[0] -= SEQUENCES_PER_SEARCH;
+                      return undecided.isEmpty() || last < 1
+                          ? completedFuture(false)
+                          : new GarbageChain(context.engine().getLog())
+                              .visitObjects(lastSequence[0] + 1, last, sweepClosedLeases)
+                              .thenApply(visited -> true);
+                    }));
+  }
+
+  private CompletableFuture<Void> visitClosedLeases(
+      String prefix, BiFunction<Long, List<ObjectInfo>, CompletableFuture<Void>> pageVisitor) {
+    return store
+        .listDirectories(prefix)
+        .thenCompose(
+            names ->
+                Futures.mapConcurrently(
+                    names.stream()
+                        .flatMap(name -> Stream.ofNullable(Longs.tryParse(name)))
+                        .filter(snapshot::isClosed)
+                        .toList(),
+                    CleanupContext.CONCURRENCY,
+                    leaseId ->
+                        context.visitListing(
+                            prefix + leaseId + "/",
+                            objects -> pageVisitor.apply(leaseId, objects))))
+        .thenAccept(unused -> {});
+  }
+
+  private CompletableFuture<Void> deleteMatches(
+      List<ObjectInfo> objects, Predicate<String> isGarbage) {
+    return context
+        .deleter()
+        .deleteOrphans(objects.stream().filter(object -> isGarbage.test(object.key())).toList());
+  }
+
+  private static boolean isUnconsumed(Lease lease, String key) {
+    return Upload.parse(key)
+        .filter(upload -> !ConsumedUploads.contains(lease, upload.number()))
+        .isPresent();
+  }
+}

@@ -1,0 +1,76 @@
+package io.tablelog.core.cleanup;
+
+import com.google.common.collect.Lists;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Deletes and counts the garbage of one pass. In a dry run it only counts. Thread-safe. */
+final class ObjectDeleter {
+  enum Kind {
+    REMOVED_FILE,
+    ORPHAN,
+    CHECKPOINT_PART
+  }
+
+  private static final int KEYS_PER_REQUEST = 1000;
+
+  private final ObjectStore store;
+  private final boolean dryRun;
+  private final long[] counts = new long[Kind.values().length];
+  private final List<String> sampleKeys = new ArrayList<>();
+
+  /** Later phases of a dry run find the objects that earlier phases would have deleted. */
+  private final Set<String> dryRunKeys = new HashSet<>();
+
+  private long byteCount;
+
+  ObjectDeleter(ObjectStore store, boolean dryRun) {
+    this.store = store;
+    this.dryRun = dryRun;
+  }
+
+  CompletableFuture<Void> deleteOrphans(List<ObjectInfo> objects) {
+    Map<String, Long> byteCountsByKey = new LinkedHashMap<>();
+    objects.forEach(object -> byteCountsByKey.put(object.key(), object.byteCount()));
+    return deleteObjects(Kind.ORPHAN, byteCountsByKey);
+  }
+
+  CompletableFuture<Void> deleteObjects(Kind kind, Map<String, Long> byteCountsByKey) {
+    byteCountsByKey.forEach((key, size) -> countObject(kind, key, size));
+    List<String> keys = dryRun ? List.of() : List.copyOf(byteCountsByKey.keySet());
+    return Futures.mapConcurrently(
+            Lists.partition(keys, KEYS_PER_REQUEST), CleanupContext.CONCURRENCY, store::delete)
+        .thenAccept(unused -> {});
+  }
+
+  synchronized CleanupResult createResult(long oldestRetainedVersion, long expiredLeaseCount) {
+    return new CleanupResult(
+        dryRun,
+        oldestRetainedVersion,
+        expiredLeaseCount,
+        counts[Kind.REMOVED_FILE.ordinal()],
+        counts[Kind.ORPHAN.ordinal()],
+        counts[Kind.CHECKPOINT_PART.ordinal()],
+        byteCount,
+        List.copyOf(sampleKeys));
+  }
+
+  private synchronized void countObject(Kind kind, String key, long objectByteCount) {
+    if (dryRun && !dryRunKeys.add(key)) {
+      return;
+    }
+    counts[kind.ordinal()]++;
+    byteCount += objectByteCount;
+    if (sampleKeys.size() < CleanupResult.MAX_SAMPLE_KEY_COUNT) {
+      sampleKeys.add(key);
+    }
+  }
+}
