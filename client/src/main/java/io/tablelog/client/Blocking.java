@@ -52,12 +52,17 @@ final class Blocking {
 
   /** Waits briefly for leases to close. A lease that stays open only delays cleanup. */
   static void awaitRelease(CompletableFuture<Void> released) {
+    awaitOptionalWork(released, RELEASE_TIMEOUT);
+  }
+
+  /** Waits until {@code timeout} for work that is safe to abandon. */
+  static void awaitOptionalWork(CompletableFuture<Void> work, Duration timeout) {
     try {
-      released.get(RELEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      work.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException failure) {
-      LOG.debug("A lease was not released, and will expire", failure);
+      LOG.debug("Abandoned background work", failure);
     }
   }
 

@@ -135,7 +135,7 @@ public final class CatalogBuilder {
 
   /**
    * Sets a PEM file that replaces the JVM's trust store. The default is the variable {@code
-   * TABLELOG_TRUSTED_CERTIFICATES}.
+   * TABLELOG_CA_FILE}.
    */
   @CanIgnoreReturnValue
   public CatalogBuilder setTrustedCertificates(Path trustedCertificates) {
@@ -193,7 +193,7 @@ public final class CatalogBuilder {
     return new ConnectionSecurity(
         token.or(() -> findVariable("TABLELOG_TOKEN")),
         usesTls.or(() -> findVariable("TABLELOG_TLS").map(CatalogBuilder::parseTlsVariable)),
-        trustedCertificates.or(() -> findVariable("TABLELOG_TRUSTED_CERTIFICATES").map(Path::of)));
+        trustedCertificates.or(() -> findVariable("TABLELOG_CA_FILE").map(Path::of)));
   }
 
   private static boolean parseTlsVariable(String value) {

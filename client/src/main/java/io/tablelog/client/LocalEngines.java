@@ -1,23 +1,46 @@
 package io.tablelog.client;
 
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-/** The engines that this process runs itself, created on first use. */
+/** The engines that this process runs itself. A client of servers rarely needs them. */
 final class LocalEngines {
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
+
   private final ObjectStore warehouse;
   private final Scheduler scheduler;
+  private @Nullable EnginePool pool;
+  private boolean closed;
 
   LocalEngines(ObjectStore warehouse, Scheduler scheduler) {
     this.warehouse = warehouse;
     this.scheduler = scheduler;
   }
 
-  @SuppressWarnings("DoNotCallSuggester")
-  TableService getPool() {
-    throw new UnsupportedOperationException("No engine yet for " + warehouse + " on " + scheduler);
+  synchronized EnginePool getPool() {
+    checkState(!closed, "The catalog is closed");
+    if (pool == null) {
+      pool = new EnginePool(warehouse, scheduler, EngineSettings.createDefault());
+    }
+    return pool;
   }
 
-  void close() {}
+  /** Waits for running checkpoints: otherwise short-lived processes would never finish one. */
+  void close() {
+    CompletableFuture<Void> finished;
+    synchronized (this) {
+      closed = true;
+      finished = pool == null ? completedFuture(null) : pool.shutDown();
+    }
+    Blocking.awaitOptionalWork(finished, CHECKPOINT_TIMEOUT);
+  }
 }

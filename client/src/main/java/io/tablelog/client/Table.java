@@ -205,8 +205,18 @@ public final class Table {
     return importFiles(location, files, table.generateBatchId());
   }
 
-  LocalEngines getEngines() {
-    return engines;
+  /**
+   * Writes a checkpoint of the head from this process. Committers also do so by themselves.
+   *
+   * @return false if another writer published one first
+   */
+  public boolean checkpoint() {
+    return Blocking.await(engines.getPool().getEngine(getName()).writeCheckpoint());
+  }
+
+  /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
+  public Verification verify() {
+    return Blocking.await(engines.getPool().getEngine(getName()).verify());
   }
 
   private static <T> Iterable<T> iterateVersions(

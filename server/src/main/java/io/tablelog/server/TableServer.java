@@ -1,0 +1,160 @@
+package io.tablelog.server;
+
+import com.google.common.net.HostAndPort;
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.protocol.ConnectionSecurity;
+import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.server.access.AccessPolicy;
+import io.tablelog.server.access.TokenFile;
+import io.tablelog.server.http.HttpListener;
+import io.tablelog.server.maintenance.CleanupSchedule;
+import io.tablelog.server.maintenance.CleanupScheduler;
+import io.tablelog.server.maintenance.IndexPreloader;
+import io.tablelog.server.maintenance.PeriodicTask;
+import io.tablelog.server.maintenance.Standby;
+import io.tablelog.server.metrics.ServerMetrics;
+import io.tablelog.server.request.RequestGate;
+import io.tablelog.server.rpc.RpcListener;
+import io.tablelog.server.status.StatusEndpoint;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/** A running server. It holds nothing that the store lacks, so killing it costs only time. */
+public final class TableServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TableServer.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(2);
+
+  private final Scheduler scheduler = SystemScheduler.getInstance();
+  private final ServerMetrics metrics = new ServerMetrics(scheduler);
+  private final ServerSettings settings;
+  private final Deque<Runnable> closeSteps;
+  private final String address;
+  private final EnginePool pool;
+  private final RequestGate gate;
+  private final HttpListener http;
+
+  private TableServer(ServerSettings settings, Deque<Runnable> closeSteps) throws IOException {
+    this.settings = settings;
+    this.closeSteps = closeSteps;
+    Supplier<AccessPolicy> policy = watchTokens(settings, scheduler, closeSteps);
+    ObjectStore store = settings.objectStore().orElseGet(() -> ObjectStores.open(settings.warehouse(), settings.environment()));
+    if (settings.objectStore().isEmpty()) {
+      closeSteps.push(store::close);
+    }
+    if (settings.warmsUp()) {
+      WarmUp.run(store, scheduler);
+    }
+
+    RpcListener rpc = new RpcListener(new InetSocketAddress(settings.bindAddress(), settings.port()), settings.tls(), policy, settings.limits(), metrics);
+    closeSteps.push(() -> rpc.close(Duration.ZERO));
+    address = settings.resolveAddress(rpc.getPort());
+    pool = new EnginePool(store, scheduler, EngineSettings.createDefault().withServerAddress(address).withCacheByteCount(settings.cacheByteCount()));
+    closeSteps.push(this::awaitCheckpoints);
+    gate = new RequestGate(pool, new IndexPreloader(pool, scheduler)::recordPlan, settings.limits(), metrics, scheduler);
+    http = new HttpListener(new InetSocketAddress(settings.bindAddress(), settings.httpPort()), settings.tls(), policy, gate::isOpen);
+    closeSteps.push(() -> http.close(DRAIN_TIMEOUT));
+    closeSteps.push(() -> rpc.close(DRAIN_TIMEOUT));
+
+    Standby standby = new Standby(pool, scheduler, address, connectPeers());
+    closeSteps.push(standby::close);
+    http.addEndpoint("/", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
+    rpc.startServing(gate, standby::followTable);
+  }
+
+  /**
+   * Starts a server, and returns when it is ready.
+   *
+   * @throws IOException if a port cannot be bound
+   * @throws IllegalArgumentException if a setting, or a file that it names, is not valid
+   */
+  public static TableServer start(ServerSettings settings) throws IOException {
+    Deque<Runnable> closeSteps = new ArrayDeque<>();
+    try {
+      TableServer server = new TableServer(settings, closeSteps);
+      server.gate.setOpen(true);
+      return server;
+    } catch (IOException | RuntimeException failure) {
+      closeSteps.forEach(Runnable::run);
+      throw failure;
+    }
+  }
+
+  /** Returns the {@code HOST:PORT} that clients list. */
+  public String getAddress() {
+    return address;
+  }
+
+  /** Returns the root of the HTTP listener, without a trailing slash. */
+  public URI getHttpUri() {
+    HostAndPort endpoint = HostAndPort.fromParts(HostAndPort.fromString(address).getHost(), http.getPort());
+    return URI.create((settings.tls().isPresent() ? "https://" : "http://") + endpoint);
+  }
+
+  /** Drains: sends new requests to other servers, finishes the pending ones, and stops. */
+  @Override
+  public synchronized void close() {
+    gate.setOpen(false);
+    while (!closeSteps.isEmpty()) {
+      closeSteps.pop().run();
+    }
+  }
+
+  private List<String> getMembers() {
+    return settings.members().isEmpty() ? List.of(address) : settings.members();
+  }
+
+  private static Supplier<AccessPolicy> watchTokens(ServerSettings settings, Scheduler scheduler, Deque<Runnable> closeSteps) {
+    if (settings.tokenFile().isEmpty()) {
+      return () -> AccessPolicy.OPEN;
+    }
+    TokenFile tokens = new TokenFile(settings.tokenFile().get());
+    closeSteps.push(PeriodicTask.start(scheduler, TOKEN_RELOAD_INTERVAL, () -> scheduler.getBackgroundExecutor().execute(tokens::reloadPolicy))::close);
+    return tokens::getPolicy;
+  }
+
+  private Map<String, GrpcConnection> connectPeers() {
+    ConnectionSecurity configured = settings.peerSecurity();
+    ConnectionSecurity security = new ConnectionSecurity(configured.token(),
+        configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())), configured.trustedCertificates());
+    if (getMembers().size() > 1 && settings.tokenFile().isPresent() && security.token().isEmpty()) {
+      LOG.warn("TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
+    }
+    return getMembers().stream().filter(member -> !member.equals(address))
+        .collect(Collectors.toMap(member -> member, member -> new GrpcConnection(member, security, scheduler)));
+  }
+
+  /** Returns the source of the cleanup lags. */
+  private Supplier<Map<String, Double>> startCleanup() {
+    if (settings.cleanup().isEmpty()) {
+      return Map::of;
+    }
+    CleanupSchedule schedule = settings.cleanup().get();
+    CleanupScheduler cleanup = new CleanupScheduler(pool, scheduler, address, getMembers(), schedule.interval(),
+        (engine, fullSweep) -> completedFuture(0L), metrics);
+    closeSteps.push(cleanup::close);
+    return cleanup::computeLagSeconds;
+  }
+
+  private void awaitCheckpoints() {
+    pool.shutDown().exceptionally(failure -> null).completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tablelog.server.access;
+
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.LogRecord;
+
+/** What a caller may do to a table. Each right includes the earlier ones. */
+public enum Right {
+  NONE,
+  /** Plan scans, and read the history and the leases. */
+  READ,
+  /** Change rows, compact, and hold leases. */
+  WRITE,
+  /** Create, alter, restore, import, drop, and commit cleanup's decisions. */
+  ADMIN;
+
+  /** Returns the right that committing {@code record} needs. */
+  public static Right getRequiredRight(LogRecord record) {
+    return switch (record.getKindCase()) {
+      case OPEN_LEASE, RENEW_LEASE -> WRITE;
+      case CLOSE_LEASE -> record.getCloseLease().hasExpiredRenewalCount() ? ADMIN : WRITE;
+      case ENTRY -> {
+        DataChange.Kind kind = record.getEntry().getData().getKind();
+        yield record.getEntry().hasData() && (kind == DataChange.Kind.WRITE || kind == DataChange.Kind.COMPACTION) ? WRITE : ADMIN;
+      }
+      default -> ADMIN;
+    };
+  }
+}

@@ -1,0 +1,5 @@
+/** Tokens, per-table rights and TLS keys. */
+@NullMarked
+package io.tablelog.server.access;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,19 @@
+package io.tablelog.server.maintenance;
+
+import java.time.Duration;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * When a server cleans the tables that it commits to.
+ *
+ * @param interval between the starts of passes over an active table
+ * @param retention how long a superseded version stays readable
+ */
+public record CleanupSchedule(Duration interval, Duration retention) {
+  public static final CleanupSchedule DEFAULT = new CleanupSchedule(Duration.ofMinutes(5), Duration.ofDays(7));
+
+  public CleanupSchedule {
+    checkArgument(interval.toMillis() > 0, "The cleanup interval %s must be at least 1 ms", interval);
+    checkArgument(!retention.isNegative(), "The retention %s must not be negative", retention);
+  }
+}

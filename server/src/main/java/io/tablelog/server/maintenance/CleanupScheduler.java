@@ -1,0 +1,185 @@
+package io.tablelog.server.maintenance;
+
+import com.google.common.collect.Comparators;
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.routing.ServerRanking;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.state.TableState;
+import io.tablelog.server.metrics.ServerMetrics;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * Runs cleanup, so that a table needs no cron job. The committer cleans an active table at each
+ * interval, and less often as it stays idle. Each table's top-ranked server also cleans it daily,
+ * which covers restarts and direct writers, with a full sweep once a week. Passes on several
+ * servers at once are safe.
+ */
+public final class CleanupScheduler implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CleanupScheduler.class);
+  private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final int IDLE_TIME_PER_DELAY = 4;
+  private static final int MAX_RUNNING_COUNT = 16;
+  private static final int HOURS_PER_DAY = 24;
+  private static final int HOURS_PER_WEEK = 7 * HOURS_PER_DAY;
+
+  /** Runs one pass. */
+  @FunctionalInterface
+  public interface Pass {
+    /** Yields the number of objects deleted. */
+    CompletableFuture<Long> runPass(TableEngine engine, boolean fullSweep);
+  }
+
+  private static final class TrackedTable {
+    long version = -1;
+    long changedNanos;
+    long startedNanos;
+    long succeededNanos;
+    boolean requested;
+    boolean needsFullSweep;
+    boolean running;
+
+    TrackedTable(long nowNanos) {
+      changedNanos = nowNanos;
+      startedNanos = nowNanos;
+      succeededNanos = nowNanos;
+    }
+  }
+
+  private final EnginePool pool;
+  private final Scheduler scheduler;
+  private final String address;
+  private final List<String> members;
+  private final Duration interval;
+  private final Pass pass;
+  private final ServerMetrics metrics;
+  private final Map<String, TrackedTable> tables = new HashMap<>();
+  private final PeriodicTask task;
+  private long listedHour;
+  private int runningCount;
+
+  /** Starts the timer. {@code members} includes {@code address}. */
+  public CleanupScheduler(EnginePool pool, Scheduler scheduler, String address, List<String> members, Duration interval, Pass pass, ServerMetrics metrics) {
+    this.pool = pool;
+    this.scheduler = scheduler;
+    this.address = address;
+    this.members = members;
+    this.interval = interval;
+    this.pass = pass;
+    this.metrics = metrics;
+    this.listedHour = getEpochHour();
+    this.task = PeriodicTask.start(scheduler, Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL), this::startDuePasses);
+  }
+
+  /** Returns, by table, the seconds by which the next successful pass is overdue. */
+  public synchronized Map<String, Double> computeLagSeconds() {
+    long nowNanos = scheduler.getNanoTime();
+    Map<String, Double> lags = new TreeMap<>();
+    tables.forEach((name, table) -> lags.put(name, Math.max(0, nowNanos - table.succeededNanos - computeDelayNanos(table, table.succeededNanos)) / 1e9));
+    return lags;
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private synchronized void startDuePasses() {
+    long nowNanos = scheduler.getNanoTime();
+    pool.listEngines().forEach(engine -> engine.findState().ifPresent(state -> trackCommits(engine.getName(), state, nowNanos)));
+    long hour = getEpochHour();
+    if (hour != listedHour) {
+      listedHour = hour;
+      Futures.observe(pool.getStore().listDirectories(""), names -> requestDailyPasses(names, hour), failure -> LOG.warn("Cannot list the warehouse for the daily cleanup", failure));
+    }
+    tables.entrySet().stream()
+        .filter(entry -> isDue(entry.getValue(), nowNanos))
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().startedNanos - nowNanos))
+        .limit(MAX_RUNNING_COUNT - runningCount)
+        .toList()
+        .forEach(entry -> startPass(entry.getKey(), entry.getValue(), nowNanos));
+  }
+
+  private void trackCommits(String name, TableState state, long nowNanos) {
+    String writer = state.position().writerAddress();
+    if (writer.equals(address)) {
+      TrackedTable table = tables.computeIfAbsent(name, unused -> new TrackedTable(nowNanos));
+      if (table.version != state.getVersion()) {
+        table.version = state.getVersion();
+        table.changedNanos = nowNanos;
+      }
+    } else if (members.contains(writer)) {
+      tables.computeIfPresent(name, (unused, table) -> table.running || table.requested ? table : null);
+    }
+  }
+
+  private synchronized void requestDailyPasses(List<String> names, long hour) {
+    for (String name : names) {
+      long tableHour = hour + name.hashCode();
+      if (tableHour % HOURS_PER_DAY == 0 && TableNames.isValid(name) && ServerRanking.rankServers(name, members).get(0).equals(address)) {
+        TrackedTable table = tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
+        table.requested = true;
+        table.needsFullSweep |= tableHour % HOURS_PER_WEEK == 0;
+      }
+    }
+  }
+
+  private boolean isDue(TrackedTable table, long nowNanos) {
+    return !table.running && (table.requested || nowNanos - table.startedNanos >= computeDelayNanos(table, table.startedNanos));
+  }
+
+  private long computeDelayNanos(TrackedTable table, long lastPassNanos) {
+    return Math.max(interval.toNanos(), (lastPassNanos - table.changedNanos) / IDLE_TIME_PER_DELAY);
+  }
+
+  private void startPass(String name, TrackedTable table, long nowNanos) {
+    boolean fullSweep = table.needsFullSweep;
+    table.running = true;
+    table.requested = false;
+    table.needsFullSweep = false;
+    table.startedNanos = nowNanos;
+    runningCount++;
+    TableEngine engine = pool.getEngine(name);
+    Futures.observe(
+        // A directory of the warehouse need not be a table.
+        engine.confirmHead().thenComposeAsync(state -> state.getSequence() == 0 ? completedFuture(0L) : pass.runPass(engine, fullSweep), scheduler.getBackgroundExecutor()),
+        deletedCount -> {
+          LOG.atDebug().addKeyValue("table", name).addKeyValue("deleted_count", deletedCount).log("Cleanup finished");
+          metrics.recordCleanup(true, deletedCount);
+          finishPass(name, table, true);
+        },
+        failure -> {
+          LOG.atWarn().addKeyValue("table", name).addKeyValue("error", failure).log("Cleanup failed");
+          metrics.recordCleanup(false, 0);
+          finishPass(name, table, false);
+        });
+  }
+
+  private synchronized void finishPass(String name, TrackedTable table, boolean succeeded) {
+    table.running = false;
+    runningCount--;
+    if (succeeded) {
+      table.succeededNanos = scheduler.getNanoTime();
+      if (table.version < 0 || computeDelayNanos(table, table.succeededNanos) > Duration.ofDays(1).toNanos()) {
+        // The daily pass is enough from here on.
+        tables.remove(name);
+      }
+    }
+  }
+
+  private long getEpochHour() {
+    return TimeUnit.SECONDS.toHours(scheduler.getWallTime().getEpochSecond());
+  }
+}
