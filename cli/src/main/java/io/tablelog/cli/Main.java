@@ -9,6 +9,7 @@ import io.tablelog.cli.framework.ErrorReporter;
 import io.tablelog.cli.framework.GlobalOptions;
 import io.tablelog.cli.framework.Invocation;
 import io.tablelog.cli.framework.Quantities;
+import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.CreateCommand;
 import io.tablelog.cli.table.DescribeCommand;
@@ -74,6 +75,7 @@ public final class Main implements Invocation {
           RestoreCommand.class,
           LeasesCommand.class,
           ClusterCommand.class,
+          ServerCommand.class,
           StorageNodeCommand.class);
 
   @Mixin private final GlobalOptions options;

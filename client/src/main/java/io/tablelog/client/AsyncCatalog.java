@@ -3,7 +3,6 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.CharMatcher;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.LeaseTarget;
@@ -152,7 +151,8 @@ public final class AsyncCatalog {
 
   /** Fails if an imported file lies in a table of this warehouse, whose cleanup could delete it. */
   CompletableFuture<Void> checkOutsideTables(String location, List<DataFile> files) {
-    String root = CharMatcher.is('/').trimTrailingFrom(warehouse.getLocation("")) + "/";
+    String warehouseLocation = warehouse.getLocation("");
+    String root = warehouseLocation.endsWith("/") ? warehouseLocation : warehouseLocation + "/";
     List<String> directories =
         files.stream()
             .map(DataFile::getPath)

@@ -13,6 +13,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.DropTable;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.index.FileSets;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.RotatingLease;

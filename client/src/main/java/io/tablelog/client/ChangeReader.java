@@ -7,6 +7,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.TimestampedEntry;

@@ -1,5 +1,8 @@
 package io.tablelog.client;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.runtime.Scheduler;
@@ -7,10 +10,6 @@ import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /** The engines that this process runs itself. A client of servers rarely needs them. */
 final class LocalEngines {

@@ -8,6 +8,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.index.FileSets;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;

@@ -1,5 +1,7 @@
 package io.tablelog.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.net.HostAndPort;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
@@ -35,7 +37,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /** A running server. It holds nothing that the store lacks, so killing it costs only time. */
 public final class TableServer implements AutoCloseable {
@@ -56,7 +57,10 @@ public final class TableServer implements AutoCloseable {
     this.settings = settings;
     this.closeSteps = closeSteps;
     Supplier<AccessPolicy> policy = watchTokens(settings, scheduler, closeSteps);
-    ObjectStore store = settings.objectStore().orElseGet(() -> ObjectStores.open(settings.warehouse(), settings.environment()));
+    ObjectStore store =
+        settings
+            .objectStore()
+            .orElseGet(() -> ObjectStores.open(settings.warehouse(), settings.environment()));
     if (settings.objectStore().isEmpty()) {
       closeSteps.push(store::close);
     }
@@ -64,13 +68,36 @@ public final class TableServer implements AutoCloseable {
       WarmUp.run(store, scheduler);
     }
 
-    RpcListener rpc = new RpcListener(new InetSocketAddress(settings.bindAddress(), settings.port()), settings.tls(), policy, settings.limits(), metrics);
+    RpcListener rpc =
+        new RpcListener(
+            new InetSocketAddress(settings.bindAddress(), settings.port()),
+            settings.tls(),
+            policy,
+            settings.limits(),
+            metrics);
     closeSteps.push(() -> rpc.close(Duration.ZERO));
     address = settings.resolveAddress(rpc.getPort());
-    pool = new EnginePool(store, scheduler, EngineSettings.createDefault().withServerAddress(address).withCacheByteCount(settings.cacheByteCount()));
+    pool =
+        new EnginePool(
+            store,
+            scheduler,
+            EngineSettings.createDefault()
+                .withServerAddress(address)
+                .withCacheByteCount(settings.cacheByteCount()));
     closeSteps.push(this::awaitCheckpoints);
-    gate = new RequestGate(pool, new IndexPreloader(pool, scheduler)::recordPlan, settings.limits(), metrics, scheduler);
-    http = new HttpListener(new InetSocketAddress(settings.bindAddress(), settings.httpPort()), settings.tls(), policy, gate::isOpen);
+    gate =
+        new RequestGate(
+            pool,
+            new IndexPreloader(pool, scheduler)::recordPlan,
+            settings.limits(),
+            metrics,
+            scheduler);
+    http =
+        new HttpListener(
+            new InetSocketAddress(settings.bindAddress(), settings.httpPort()),
+            settings.tls(),
+            policy,
+            gate::isOpen);
     closeSteps.push(() -> http.close(DRAIN_TIMEOUT));
     closeSteps.push(() -> rpc.close(DRAIN_TIMEOUT));
 
@@ -105,7 +132,8 @@ public final class TableServer implements AutoCloseable {
 
   /** Returns the root of the HTTP listener, without a trailing slash. */
   public URI getHttpUri() {
-    HostAndPort endpoint = HostAndPort.fromParts(HostAndPort.fromString(address).getHost(), http.getPort());
+    HostAndPort endpoint =
+        HostAndPort.fromParts(HostAndPort.fromString(address).getHost(), http.getPort());
     return URI.create((settings.tls().isPresent() ? "https://" : "http://") + endpoint);
   }
 
@@ -122,24 +150,37 @@ public final class TableServer implements AutoCloseable {
     return settings.members().isEmpty() ? List.of(address) : settings.members();
   }
 
-  private static Supplier<AccessPolicy> watchTokens(ServerSettings settings, Scheduler scheduler, Deque<Runnable> closeSteps) {
+  private static Supplier<AccessPolicy> watchTokens(
+      ServerSettings settings, Scheduler scheduler, Deque<Runnable> closeSteps) {
     if (settings.tokenFile().isEmpty()) {
       return () -> AccessPolicy.OPEN;
     }
     TokenFile tokens = new TokenFile(settings.tokenFile().get());
-    closeSteps.push(PeriodicTask.start(scheduler, TOKEN_RELOAD_INTERVAL, () -> scheduler.getBackgroundExecutor().execute(tokens::reloadPolicy))::close);
+    closeSteps.push(
+        PeriodicTask.start(
+                scheduler,
+                TOKEN_RELOAD_INTERVAL,
+                () -> scheduler.getBackgroundExecutor().execute(tokens::reloadPolicy))
+            ::close);
     return tokens::getPolicy;
   }
 
   private Map<String, GrpcConnection> connectPeers() {
     ConnectionSecurity configured = settings.peerSecurity();
-    ConnectionSecurity security = new ConnectionSecurity(configured.token(),
-        configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())), configured.trustedCertificates());
+    ConnectionSecurity security =
+        new ConnectionSecurity(
+            configured.token(),
+            configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())),
+            configured.trustedCertificates());
     if (getMembers().size() > 1 && settings.tokenFile().isPresent() && security.token().isEmpty()) {
-      LOG.warn("TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
+      LOG.warn(
+          "TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
     }
-    return getMembers().stream().filter(member -> !member.equals(address))
-        .collect(Collectors.toMap(member -> member, member -> new GrpcConnection(member, security, scheduler)));
+    return getMembers().stream()
+        .filter(member -> !member.equals(address))
+        .collect(
+            Collectors.toMap(
+                member -> member, member -> new GrpcConnection(member, security, scheduler)));
   }
 
   /** Returns the source of the cleanup lags. */
@@ -148,13 +189,23 @@ public final class TableServer implements AutoCloseable {
       return Map::of;
     }
     CleanupSchedule schedule = settings.cleanup().get();
-    CleanupScheduler cleanup = new CleanupScheduler(pool, scheduler, address, getMembers(), schedule.interval(),
-        (engine, fullSweep) -> completedFuture(0L), metrics);
+    CleanupScheduler cleanup =
+        new CleanupScheduler(
+            pool,
+            scheduler,
+            address,
+            getMembers(),
+            schedule.interval(),
+            (engine, fullSweep) -> completedFuture(0L),
+            metrics);
     closeSteps.push(cleanup::close);
     return cleanup::computeLagSeconds;
   }
 
   private void awaitCheckpoints() {
-    pool.shutDown().exceptionally(failure -> null).completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    pool.shutDown()
+        .exceptionally(failure -> null)
+        .completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 }

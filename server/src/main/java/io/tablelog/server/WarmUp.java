@@ -56,18 +56,46 @@ final class WarmUp {
     if (COMPILED.getAndSet(true)) {
       return;
     }
-    ObjectStore memory = new MemoryObjectStore();
-    try (TableServer server = TableServer.start(ServerSettings.builder(TABLE).setObjectStore(memory).setWarmsUp(false)
-            .setCleanup(Optional.empty()).setCacheByteCount(CACHE_BYTE_COUNT).build());
-        Catalog catalog = Catalog.builder().setObjectStore(memory).setEnvironment(Map.of()).setServers(List.of(server.getAddress()))
-            .setSilenceTimeout(TIMEOUT).setRequestTimeout(TIMEOUT).setDirectFallback(false).build()) {
-      AsyncTable table = catalog.createTable(TABLE, TableDefinition.parse("id bigint, tag string", "tag")).getAsync();
+    ObjectStore memory = new MemoryObjectStore(scheduler::getWallTime);
+    try (TableServer server =
+            TableServer.start(
+                ServerSettings.builder(TABLE)
+                    .setObjectStore(memory)
+                    .setWarmsUp(false)
+                    .setCleanup(Optional.empty())
+                    .setCacheByteCount(CACHE_BYTE_COUNT)
+                    .build());
+        Catalog catalog =
+            Catalog.builder()
+                .setObjectStore(memory)
+                .setEnvironment(Map.of())
+                .setServers(List.of(server.getAddress()))
+                .setSilenceTimeout(TIMEOUT)
+                .setRequestTimeout(TIMEOUT)
+                .setDirectFallback(false)
+                .build()) {
+      AsyncTable table =
+          catalog
+              .createTable(TABLE, TableDefinition.parse("id bigint, tag string", "tag"))
+              .getAsync();
       long endNanos = scheduler.getNanoTime() + TIME_LIMIT.toNanos();
       AtomicLong batchNumber = new AtomicLong();
-      Futures.collect(IntStream.range(0, CLIENT_COUNT)
-          .mapToObj(client -> Futures.loop(() -> appendAndPlan(table, BatchId.of("writer-" + client, batchNumber.incrementAndGet()))
-              .thenApply(plan -> batchNumber.get() < MAX_COMMIT_COUNT && scheduler.getNanoTime() - endNanos < 0)))
-          .toList()).join();
+      Futures.collect(
+              IntStream.range(0, CLIENT_COUNT)
+                  .mapToObj(
+                      client ->
+                          Futures.loop(
+                              () ->
+                                  appendAndPlan(
+                                          table,
+                                          BatchId.of(
+                                              "writer-" + client, batchNumber.incrementAndGet()))
+                                      .thenApply(
+                                          plan ->
+                                              batchNumber.get() < MAX_COMMIT_COUNT
+                                                  && scheduler.getNanoTime() - endNanos < 0)))
+                  .toList())
+          .join();
     } catch (TablelogException | CompletionException failure) {
       LOG.warn("The warm-up failed", failure);
     }
@@ -76,14 +104,24 @@ final class WarmUp {
   private static CompletableFuture<ScanPlan> appendAndPlan(AsyncTable table, BatchId batch) {
     String tag = "tag-" + batch.batchNumber() % PARTITION_COUNT;
     Value id = Value.ofLong(batch.batchNumber());
-    return table.beginAppend()
-        .thenCompose(append -> {
-          List<Field> fields = append.getDefinition().getSchema().getFields();
-          append.addFile(DataFile.builder().setPath(append.getFileAllocator().allocatePath()).setByteCount(1).setRowCount(1)
-              .addPartitionValue(fields.get(1).id(), Value.ofString(tag))
-              .addStatistics(new ColumnStatistics(fields.get(0).id(), 0, 0, id, id)).build());
-          return append.commitAsync(batch);
-        })
-        .thenCompose(committed -> table.planScan(Predicates.equal("tag", tag), Duration.ofSeconds(batch.batchNumber() % 2)));
+    return table
+        .beginAppend()
+        .thenCompose(
+            append -> {
+              List<Field> fields = append.getDefinition().getSchema().getFields();
+              append.addFile(
+                  DataFile.builder()
+                      .setPath(append.getFileAllocator().allocatePath())
+                      .setByteCount(1)
+                      .setRowCount(1)
+                      .addPartitionValue(fields.get(1).id(), Value.ofString(tag))
+                      .addStatistics(new ColumnStatistics(fields.get(0).id(), 0, 0, id, id))
+                      .build());
+              return append.commitAsync(batch);
+            })
+        .thenCompose(
+            committed ->
+                table.planScan(
+                    Predicates.equal("tag", tag), Duration.ofSeconds(batch.batchNumber() % 2)));
   }
 }

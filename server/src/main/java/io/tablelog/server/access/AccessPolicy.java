@@ -1,5 +1,13 @@
 package io.tablelog.server.access;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.service.TableNames;
 import java.io.IOException;
@@ -11,14 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MapperFeature;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 
 /** Maps tokens to callers. It holds only the tokens' SHA-256 hashes. Immutable. */
 public final class AccessPolicy {
@@ -26,12 +26,16 @@ public final class AccessPolicy {
   public static final AccessPolicy OPEN = new AccessPolicy(null);
 
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
-  private static final JsonMapper MAPPER = JsonMapper.builder()
-      .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-      .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-      .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-      .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-      .build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
 
   /** One element of the token file. */
   public record Grant(String principal, String tokenSha256, Map<String, Right> rights) {}
@@ -47,9 +51,17 @@ public final class AccessPolicy {
     Map<String, Caller> callers = new HashMap<>();
     for (Grant grant : grants) {
       checkArgument(!grant.principal().isBlank(), "A principal is blank");
-      checkArgument(SHA_256.matcher(grant.tokenSha256()).matches(), "token_sha256 of principal %s is not 64 lowercase hexadecimal digits", grant.principal());
-      grant.rights().keySet().stream().filter(table -> !table.equals(Caller.ALL_TABLES)).forEach(TableNames::validate);
-      checkArgument(callers.put(grant.tokenSha256(), new Caller(grant.principal(), grant.rights())) == null, "The token of principal %s is listed twice", grant.principal());
+      checkArgument(
+          SHA_256.matcher(grant.tokenSha256()).matches(),
+          "token_sha256 of principal %s is not 64 lowercase hexadecimal digits",
+          grant.principal());
+      grant.rights().keySet().stream()
+          .filter(table -> !table.equals(Caller.ALL_TABLES))
+          .forEach(TableNames::validate);
+      checkArgument(
+          callers.put(grant.tokenSha256(), new Caller(grant.principal(), grant.rights())) == null,
+          "The token of principal %s is listed twice",
+          grant.principal());
     }
     return new AccessPolicy(callers);
   }
@@ -62,7 +74,8 @@ public final class AccessPolicy {
       // The parser's message quotes the file, which may hold a token by mistake.
       throw new IllegalArgumentException(
           "The token file %s is not a JSON array of objects with principal, token_sha256 and rights (line %d)"
-              .formatted(file, malformed.getLocation() == null ? 1 : malformed.getLocation().getLineNr()));
+              .formatted(
+                  file, malformed.getLocation() == null ? 1 : malformed.getLocation().getLineNr()));
     } catch (IOException failure) {
       throw new IllegalArgumentException("Cannot read the token file " + file, failure);
     }
@@ -82,6 +95,8 @@ public final class AccessPolicy {
     if (callersByHash == null) {
       return Optional.of(Caller.ANONYMOUS);
     }
-    return token == null || token.isEmpty() ? Optional.empty() : Optional.ofNullable(callersByHash.get(hashToken(token)));
+    return token == null || token.isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(callersByHash.get(hashToken(token)));
   }
 }

@@ -21,14 +21,17 @@ public record Caller(String principal, Map<String, Right> rights) {
   }
 
   public boolean hasRight(String table, Right right) {
-    return rights.getOrDefault(table, rights.getOrDefault(ALL_TABLES, Right.NONE)).compareTo(right) >= 0;
+    return rights.getOrDefault(table, rights.getOrDefault(ALL_TABLES, Right.NONE)).compareTo(right)
+        >= 0;
   }
 
   /** Throws a {@link ServiceException} unless the caller has {@code right}. */
   public void checkRight(String table, Right right) {
     if (!hasRight(table, right)) {
-      throw new ServiceException(ServiceException.Code.PERMISSION_DENIED,
-          "Principal %s lacks the %s right on table %s".formatted(principal, Ascii.toLowerCase(right.name()), table));
+      throw new ServiceException(
+          ServiceException.Code.PERMISSION_DENIED,
+          "Principal %s lacks the %s right on table %s"
+              .formatted(principal, Ascii.toLowerCase(right.name()), table));
     }
   }
 }

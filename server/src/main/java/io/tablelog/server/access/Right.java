@@ -20,7 +20,10 @@ public enum Right {
       case CLOSE_LEASE -> record.getCloseLease().hasExpiredRenewalCount() ? ADMIN : WRITE;
       case ENTRY -> {
         DataChange.Kind kind = record.getEntry().getData().getKind();
-        yield record.getEntry().hasData() && (kind == DataChange.Kind.WRITE || kind == DataChange.Kind.COMPACTION) ? WRITE : ADMIN;
+        yield record.getEntry().hasData()
+                && (kind == DataChange.Kind.WRITE || kind == DataChange.Kind.COMPACTION)
+            ? WRITE
+            : ADMIN;
       }
       default -> ADMIN;
     };

@@ -4,8 +4,6 @@ import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-import java.nio.file.attribute.FileTime;
-
 /** The policy in a file, so that tokens can be added and revoked without a restart. */
 public final class TokenFile {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);

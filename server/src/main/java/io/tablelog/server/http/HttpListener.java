@@ -2,6 +2,12 @@ package io.tablelog.server.http;
 
 import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.server.access.AccessPolicy;
@@ -14,21 +20,14 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * Serves HTTP, or HTTPS. It authenticates every request except the two health checks, by a bearer
@@ -53,11 +52,22 @@ public final class HttpListener {
   private final HttpServer server;
   private final Supplier<AccessPolicy> policy;
   private final BooleanSupplier isReady;
-  private final ThreadPoolExecutor threads = new ThreadPoolExecutor(0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(),
-      new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-http-%d").build());
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREAD_COUNT,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-http-%d").build());
 
   /** Binds {@code address}, and serves {@code /healthz} and {@code /readyz}. */
-  public HttpListener(InetSocketAddress address, Optional<TlsFiles> tls, Supplier<AccessPolicy> policy, BooleanSupplier isReady) throws IOException {
+  public HttpListener(
+      InetSocketAddress address,
+      Optional<TlsFiles> tls,
+      Supplier<AccessPolicy> policy,
+      BooleanSupplier isReady)
+      throws IOException {
     this.policy = policy;
     this.isReady = isReady;
     if (tls.isPresent()) {
@@ -69,9 +79,16 @@ public final class HttpListener {
       this.server = HttpServer.create(address, BACKLOG);
     }
     server.setExecutor(threads);
-    server.createContext("/healthz", exchange -> sendResponse(exchange, HttpResponse.ofText(200, "ok\n")));
-    server.createContext("/readyz", exchange -> sendResponse(exchange,
-        isReady.getAsBoolean() ? HttpResponse.ofText(200, "ready\n") : HttpResponse.ofText(503, "starting or draining\n")));
+    server.createContext(
+        "/healthz", exchange -> sendResponse(exchange, HttpResponse.ofText(200, "ok\n")));
+    server.createContext(
+        "/readyz",
+        exchange ->
+            sendResponse(
+                exchange,
+                isReady.getAsBoolean()
+                    ? HttpResponse.ofText(200, "ready\n")
+                    : HttpResponse.ofText(503, "starting or draining\n")));
     server.start();
   }
 
@@ -82,7 +99,8 @@ public final class HttpListener {
   /** Mounts {@code endpoint} on the paths that start with {@code pathPrefix}; the longest wins. */
   public void addEndpoint(String pathPrefix, HttpEndpoint endpoint) {
     Semaphore permits = new Semaphore(MAX_REQUESTS_PER_ENDPOINT);
-    server.createContext(pathPrefix, exchange -> sendResponse(exchange, admitRequest(exchange, endpoint, permits)));
+    server.createContext(
+        pathPrefix, exchange -> sendResponse(exchange, admitRequest(exchange, endpoint, permits)));
   }
 
   /** Gives the pending requests until {@code timeout} to finish, and closes all connections. */
@@ -97,24 +115,37 @@ public final class HttpListener {
     threads.shutdownNow();
   }
 
-  private HttpResponse admitRequest(HttpExchange exchange, HttpEndpoint endpoint, Semaphore permits) {
+  private HttpResponse admitRequest(
+      HttpExchange exchange, HttpEndpoint endpoint, Semaphore permits) {
     if (isForeignHost(exchange)) {
-      return HttpResponse.ofError(403, "ForbiddenException", "A server without tokens on loopback answers only to localhost or its IP address");
+      return HttpResponse.ofError(
+          403,
+          "ForbiddenException",
+          "A server without tokens on loopback answers only to localhost or its IP address");
     }
-    Optional<Caller> caller = policy.get().authenticate(parseToken(exchange.getRequestHeaders().getFirst("Authorization")));
+    Optional<Caller> caller =
+        policy
+            .get()
+            .authenticate(parseToken(exchange.getRequestHeaders().getFirst("Authorization")));
     if (caller.isEmpty()) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Tablelog\"");
       return HttpResponse.ofError(401, "NotAuthorizedException", "The token is missing or unknown");
     }
     if (!isReady.getAsBoolean() || !permits.tryAcquire()) {
       exchange.getResponseHeaders().set("Retry-After", "1");
-      return HttpResponse.ofError(503, "ServiceUnavailableException", "The server is starting, draining or overloaded");
+      return HttpResponse.ofError(
+          503, "ServiceUnavailableException", "The server is starting, draining or overloaded");
     }
     try {
       byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTE_COUNT + 1);
       return body.length > MAX_BODY_BYTE_COUNT
-          ? HttpResponse.ofError(413, "BadRequestException", "The request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
-          : endpoint.handleRequest(new HttpRequest(exchange.getRequestMethod(), exchange.getRequestURI(), body, caller.get()));
+          ? HttpResponse.ofError(
+              413,
+              "BadRequestException",
+              "The request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
+          : endpoint.handleRequest(
+              new HttpRequest(
+                  exchange.getRequestMethod(), exchange.getRequestURI(), body, caller.get()));
     } catch (IOException | RuntimeException failure) {
       return describeFailure(Futures.unwrap(failure));
     } finally {
@@ -125,7 +156,9 @@ public final class HttpListener {
   /** Detects a web page that has rebound its own host name to the loopback address. */
   private boolean isForeignHost(HttpExchange exchange) {
     String header = exchange.getRequestHeaders().getFirst("Host");
-    if (header == null || policy.get().requiresTokens() || !server.getAddress().getAddress().isLoopbackAddress()) {
+    if (header == null
+        || policy.get().requiresTokens()
+        || !server.getAddress().getAddress().isLoopbackAddress()) {
       return false;
     }
     String host = header.replaceFirst(":[0-9]+$", "");
@@ -141,7 +174,8 @@ public final class HttpListener {
       return Ascii.equalsIgnoreCase(schemeAndValue[0], "Bearer") ? schemeAndValue[1] : null;
     }
     try {
-      String userAndPassword = new String(Base64.getDecoder().decode(schemeAndValue[1]), StandardCharsets.UTF_8);
+      String userAndPassword =
+          new String(Base64.getDecoder().decode(schemeAndValue[1]), StandardCharsets.UTF_8);
       return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
     } catch (IllegalArgumentException malformed) {
       return null;
@@ -150,21 +184,28 @@ public final class HttpListener {
 
   private static HttpResponse describeFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
-    ServiceException.Code code = failure instanceof ServiceException known ? known.getCode()
-        : failure instanceof IllegalArgumentException ? ServiceException.Code.INVALID_REQUEST : ServiceException.Code.INTERNAL;
+    ServiceException.Code code =
+        failure instanceof ServiceException known
+            ? known.getCode()
+            : failure instanceof IllegalArgumentException
+                ? ServiceException.Code.INVALID_REQUEST
+                : ServiceException.Code.INTERNAL;
     return switch (code) {
       case INVALID_REQUEST -> HttpResponse.ofError(400, "BadRequestException", message);
       case PERMISSION_DENIED -> HttpResponse.ofError(403, "ForbiddenException", message);
       case VERSION_UNAVAILABLE -> HttpResponse.ofError(404, "NotFoundException", message);
-      case OVERLOADED, STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE -> HttpResponse.ofError(503, "ServiceUnavailableException", message);
+      case OVERLOADED, STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE ->
+          HttpResponse.ofError(503, "ServiceUnavailableException", message);
       case INTERNAL -> {
         LOG.error("An HTTP request failed", failure);
-        yield HttpResponse.ofError(500, "InternalServerError", "The request failed; see the server's log");
+        yield HttpResponse.ofError(
+            500, "InternalServerError", "The request failed; see the server's log");
       }
     };
   }
 
-  private static void sendResponse(HttpExchange exchange, HttpResponse response) throws IOException {
+  private static void sendResponse(HttpExchange exchange, HttpResponse response)
+      throws IOException {
     try (exchange) {
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", response.contentType());

@@ -1,7 +1,8 @@
 package io.tablelog.server.maintenance;
 
-import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
 
 /**
  * When a server cleans the tables that it commits to.
@@ -10,10 +11,12 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param retention how long a superseded version stays readable
  */
 public record CleanupSchedule(Duration interval, Duration retention) {
-  public static final CleanupSchedule DEFAULT = new CleanupSchedule(Duration.ofMinutes(5), Duration.ofDays(7));
+  public static final CleanupSchedule DEFAULT =
+      new CleanupSchedule(Duration.ofMinutes(5), Duration.ofDays(7));
 
   public CleanupSchedule {
-    checkArgument(interval.toMillis() > 0, "The cleanup interval %s must be at least 1 ms", interval);
+    checkArgument(
+        interval.toMillis() > 0, "The cleanup interval %s must be at least 1 ms", interval);
     checkArgument(!retention.isNegative(), "The retention %s must not be negative", retention);
   }
 }

@@ -1,5 +1,7 @@
 package io.tablelog.server.maintenance;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Comparators;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
@@ -19,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * Runs cleanup, so that a table needs no cron job. The committer cleans an active table at each
@@ -71,7 +72,14 @@ public final class CleanupScheduler implements AutoCloseable {
   private int runningCount;
 
   /** Starts the timer. {@code members} includes {@code address}. */
-  public CleanupScheduler(EnginePool pool, Scheduler scheduler, String address, List<String> members, Duration interval, Pass pass, ServerMetrics metrics) {
+  public CleanupScheduler(
+      EnginePool pool,
+      Scheduler scheduler,
+      String address,
+      List<String> members,
+      Duration interval,
+      Pass pass,
+      ServerMetrics metrics) {
     this.pool = pool;
     this.scheduler = scheduler;
     this.address = address;
@@ -80,14 +88,27 @@ public final class CleanupScheduler implements AutoCloseable {
     this.pass = pass;
     this.metrics = metrics;
     this.listedHour = getEpochHour();
-    this.task = PeriodicTask.start(scheduler, Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL), this::startDuePasses);
+    this.task =
+        PeriodicTask.start(
+            scheduler,
+            Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL),
+            this::startDuePasses);
   }
 
   /** Returns, by table, the seconds by which the next successful pass is overdue. */
   public synchronized Map<String, Double> computeLagSeconds() {
     long nowNanos = scheduler.getNanoTime();
     Map<String, Double> lags = new TreeMap<>();
-    tables.forEach((name, table) -> lags.put(name, Math.max(0, nowNanos - table.succeededNanos - computeDelayNanos(table, table.succeededNanos)) / 1e9));
+    tables.forEach(
+        (name, table) ->
+            lags.put(
+                name,
+                Math.max(
+                        0,
+                        nowNanos
+                            - table.succeededNanos
+                            - computeDelayNanos(table, table.succeededNanos))
+                    / 1e9));
     return lags;
   }
 
@@ -98,11 +119,19 @@ public final class CleanupScheduler implements AutoCloseable {
 
   private synchronized void startDuePasses() {
     long nowNanos = scheduler.getNanoTime();
-    pool.listEngines().forEach(engine -> engine.findState().ifPresent(state -> trackCommits(engine.getName(), state, nowNanos)));
+    pool.listEngines()
+        .forEach(
+            engine ->
+                engine
+                    .findState()
+                    .ifPresent(state -> trackCommits(engine.getName(), state, nowNanos)));
     long hour = getEpochHour();
     if (hour != listedHour) {
       listedHour = hour;
-      Futures.observe(pool.getStore().listDirectories(""), names -> requestDailyPasses(names, hour), failure -> LOG.warn("Cannot list the warehouse for the daily cleanup", failure));
+      Futures.observe(
+          pool.getStore().listDirectories(""),
+          names -> requestDailyPasses(names, hour),
+          failure -> LOG.warn("Cannot list the warehouse for the daily cleanup", failure));
     }
     tables.entrySet().stream()
         .filter(entry -> isDue(entry.getValue(), nowNanos))
@@ -121,15 +150,19 @@ public final class CleanupScheduler implements AutoCloseable {
         table.changedNanos = nowNanos;
       }
     } else if (members.contains(writer)) {
-      tables.computeIfPresent(name, (unused, table) -> table.running || table.requested ? table : null);
+      tables.computeIfPresent(
+          name, (unused, table) -> table.running || table.requested ? table : null);
     }
   }
 
   private synchronized void requestDailyPasses(List<String> names, long hour) {
     for (String name : names) {
       long tableHour = hour + name.hashCode();
-      if (tableHour % HOURS_PER_DAY == 0 && TableNames.isValid(name) && ServerRanking.rankServers(name, members).get(0).equals(address)) {
-        TrackedTable table = tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
+      if (tableHour % HOURS_PER_DAY == 0
+          && TableNames.isValid(name)
+          && ServerRanking.rankServers(name, members).get(0).equals(address)) {
+        TrackedTable table =
+            tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
         table.requested = true;
         table.needsFullSweep |= tableHour % HOURS_PER_WEEK == 0;
       }
@@ -137,7 +170,9 @@ public final class CleanupScheduler implements AutoCloseable {
   }
 
   private boolean isDue(TrackedTable table, long nowNanos) {
-    return !table.running && (table.requested || nowNanos - table.startedNanos >= computeDelayNanos(table, table.startedNanos));
+    return !table.running
+        && (table.requested
+            || nowNanos - table.startedNanos >= computeDelayNanos(table, table.startedNanos));
   }
 
   private long computeDelayNanos(TrackedTable table, long lastPassNanos) {
@@ -154,14 +189,27 @@ public final class CleanupScheduler implements AutoCloseable {
     TableEngine engine = pool.getEngine(name);
     Futures.observe(
         // A directory of the warehouse need not be a table.
-        engine.confirmHead().thenComposeAsync(state -> state.getSequence() == 0 ? completedFuture(0L) : pass.runPass(engine, fullSweep), scheduler.getBackgroundExecutor()),
+        engine
+            .confirmHead()
+            .thenComposeAsync(
+                state ->
+                    state.getSequence() == 0
+                        ? completedFuture(0L)
+                        : pass.runPass(engine, fullSweep),
+                scheduler.getBackgroundExecutor()),
         deletedCount -> {
-          LOG.atDebug().addKeyValue("table", name).addKeyValue("deleted_count", deletedCount).log("Cleanup finished");
+          LOG.atDebug()
+              .addKeyValue("table", name)
+              .addKeyValue("deleted_count", deletedCount)
+              .log("Cleanup finished");
           metrics.recordCleanup(true, deletedCount);
           finishPass(name, table, true);
         },
         failure -> {
-          LOG.atWarn().addKeyValue("table", name).addKeyValue("error", failure).log("Cleanup failed");
+          LOG.atWarn()
+              .addKeyValue("table", name)
+              .addKeyValue("error", failure)
+              .log("Cleanup failed");
           metrics.recordCleanup(false, 0);
           finishPass(name, table, false);
         });
@@ -172,7 +220,8 @@ public final class CleanupScheduler implements AutoCloseable {
     runningCount--;
     if (succeeded) {
       table.succeededNanos = scheduler.getNanoTime();
-      if (table.version < 0 || computeDelayNanos(table, table.succeededNanos) > Duration.ofDays(1).toNanos()) {
+      if (table.version < 0
+          || computeDelayNanos(table, table.succeededNanos) > Duration.ofDays(1).toNanos()) {
         // The daily pass is enough from here on.
         tables.remove(name);
       }

@@ -1,6 +1,8 @@
 package io.tablelog.server.maintenance;
-import com.google.common.collect.MapMaker;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.MapMaker;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.part.PartCache;
@@ -11,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /** Loads the whole file index of a table once it is planned, if the cache has room for it. */
 public final class IndexPreloader {
@@ -21,7 +22,8 @@ public final class IndexPreloader {
 
   private final EnginePool pool;
   private final Scheduler scheduler;
-  private final Set<TableEngine> consideredEngines = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+  private final Set<TableEngine> consideredEngines =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
   private CompletableFuture<Void> lastLoad = completedFuture(null);
 
   public IndexPreloader(EnginePool pool, Scheduler scheduler) {
@@ -39,17 +41,25 @@ public final class IndexPreloader {
 
   /** Tables load one after another, so that each sees the room that the earlier ones left. */
   private synchronized void queueLoad(TableEngine engine) {
-    lastLoad = lastLoad.thenComposeAsync(unused -> loadIfRoom(engine), scheduler.getBackgroundExecutor())
-        .exceptionally(failure -> {
-          LOG.atWarn().addKeyValue("table", engine.getName()).addKeyValue("error", Futures.unwrap(failure)).log("The file index was not preloaded");
-          return null;
-        });
+    lastLoad =
+        lastLoad
+            .thenComposeAsync(unused -> loadIfRoom(engine), scheduler.getBackgroundExecutor())
+            .exceptionally(
+                failure -> {
+                  LOG.atWarn()
+                      .addKeyValue("table", engine.getName())
+                      .addKeyValue("error", Futures.unwrap(failure))
+                      .log("The file index was not preloaded");
+                  return null;
+                });
   }
 
   private CompletableFuture<Void> loadIfRoom(TableEngine engine) {
     long fileCount = engine.findState().map(state -> state.getHeader().getFileCount()).orElse(0L);
     PartCache cache = pool.getPartCache();
-    boolean fits = cache.getByteCount() + fileCount * ESTIMATED_BYTES_PER_FILE <= cache.getMaxByteCount() * MAX_CACHE_FILL;
+    boolean fits =
+        cache.getByteCount() + fileCount * ESTIMATED_BYTES_PER_FILE
+            <= cache.getMaxByteCount() * MAX_CACHE_FILL;
     return fileCount > 0 && fits ? engine.loadIndex() : completedFuture(null);
   }
 }

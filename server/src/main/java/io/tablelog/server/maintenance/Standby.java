@@ -1,5 +1,7 @@
 package io.tablelog.server.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.routing.ServerRanking;
@@ -15,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Keeps the next server ready to take over. The committer of an active table asks it to follow the
@@ -42,12 +43,16 @@ public final class Standby implements AutoCloseable {
   private Map<String, Long> lastSequences = Map.of();
 
   /** Starts the timers. Takes ownership of {@code peers}, the other members by address. */
-  public Standby(EnginePool pool, Scheduler scheduler, String address, Map<String, GrpcConnection> peers) {
+  public Standby(
+      EnginePool pool, Scheduler scheduler, String address, Map<String, GrpcConnection> peers) {
     this.pool = pool;
     this.scheduler = scheduler;
     this.address = address;
     this.peers = peers;
-    this.tasks = List.of(PeriodicTask.start(scheduler, ANNOUNCE_INTERVAL, this::announceActiveTables), PeriodicTask.start(scheduler, POLL_INTERVAL, this::pollFollowedTables));
+    this.tasks =
+        List.of(
+            PeriodicTask.start(scheduler, ANNOUNCE_INTERVAL, this::announceActiveTables),
+            PeriodicTask.start(scheduler, POLL_INTERVAL, this::pollFollowedTables));
   }
 
   /** Follows {@code table} for a few seconds from now. */
@@ -67,12 +72,18 @@ public final class Standby implements AutoCloseable {
     Map<String, Long> sequences = new HashMap<>();
     for (TableEngine engine : pool.listEngines()) {
       String table = engine.getName();
-      engine.findState().filter(state -> state.position().writerAddress().equals(address)).ifPresent(state -> {
-        sequences.put(table, state.getSequence());
-        if (state.getSequence() - lastSequences.getOrDefault(table, 0L) >= MIN_ACTIVE_OBJECT_COUNT) {
-          requestFollower(table, ServerRanking.rankServers(table, peers.keySet()).iterator());
-        }
-      });
+      engine
+          .findState()
+          .filter(state -> state.position().writerAddress().equals(address))
+          .ifPresent(
+              state -> {
+                sequences.put(table, state.getSequence());
+                if (state.getSequence() - lastSequences.getOrDefault(table, 0L)
+                    >= MIN_ACTIVE_OBJECT_COUNT) {
+                  requestFollower(
+                      table, ServerRanking.rankServers(table, peers.keySet()).iterator());
+                }
+              });
     }
     lastSequences = sequences;
   }
@@ -81,10 +92,13 @@ public final class Standby implements AutoCloseable {
   private void requestFollower(String table, Iterator<String> candidates) {
     if (candidates.hasNext()) {
       String peer = candidates.next();
-      Futures.observe(Futures.call(() -> requireNonNull(peers.get(peer)).follow(table)), unused -> {}, failure -> {
-        LOG.debug("Server {} does not follow table {}", peer, table, failure);
-        requestFollower(table, candidates);
-      });
+      Futures.observe(
+          Futures.call(() -> requireNonNull(peers.get(peer)).follow(table)),
+          unused -> {},
+          failure -> {
+            LOG.debug("Server {} does not follow table {}", peer, table, failure);
+            requestFollower(table, candidates);
+          });
     }
   }
 
@@ -93,7 +107,10 @@ public final class Standby implements AutoCloseable {
     followDeadlineNanos.values().removeIf(deadlineNanos -> deadlineNanos - nowNanos < 0);
     for (String table : followDeadlineNanos.keySet()) {
       if (pollingTables.add(table)) {
-        var unused = pool.getEngine(table).confirmHead().whenComplete((state, failure) -> pollingTables.remove(table));
+        var unused =
+            pool.getEngine(table)
+                .confirmHead()
+                .whenComplete((state, failure) -> pollingTables.remove(table));
       }
     }
   }

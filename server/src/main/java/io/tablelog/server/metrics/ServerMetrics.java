@@ -1,6 +1,18 @@
 package io.tablelog.server.metrics;
 
 import com.google.common.base.Ascii;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
@@ -11,23 +23,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.core.metrics.Histogram;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
-import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import java.util.function.DoubleSupplier;
 
 /** One server's metrics. Only tables that exist become label values. Thread-safe. */
 public final class ServerMetrics {
@@ -38,17 +37,42 @@ public final class ServerMetrics {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
   private final Map<String, TableStatistics> tables = new ConcurrentHashMap<>();
-  private final Counter commits = Counter.builder().name("tablelog_commits_total").help("Answers to requests that commit an entry.")
-      .labelNames(TABLE_LABEL, "outcome").withoutExemplars().register(registry);
-  private final Counter failures = Counter.builder().name("tablelog_request_failures_total").help("Requests that failed.")
-      .labelNames("method", "code").withoutExemplars().register(registry);
-  private final Counter cleanups = Counter.builder().name("tablelog_cleanup_passes_total").help("Cleanup passes that this server ran.")
-      .labelNames("outcome").withoutExemplars().register(registry);
-  private final Counter deletions = Counter.builder().name("tablelog_cleanup_deleted_objects_total").help("Objects that cleanup deleted.")
-      .withoutExemplars().register(registry);
-  private final Histogram durations = Histogram.builder().name("tablelog_request_duration_seconds").help("The time to answer a request.")
-      .labelNames("method").withoutExemplars().classicOnly()
-      .classicUpperBounds(0.001, 0.005, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10).register(registry);
+  private final Counter commits =
+      Counter.builder()
+          .name("tablelog_commits_total")
+          .help("Answers to requests that commit an entry.")
+          .labelNames(TABLE_LABEL, "outcome")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter failures =
+      Counter.builder()
+          .name("tablelog_request_failures_total")
+          .help("Requests that failed.")
+          .labelNames("method", "code")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter cleanups =
+      Counter.builder()
+          .name("tablelog_cleanup_passes_total")
+          .help("Cleanup passes that this server ran.")
+          .labelNames("outcome")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter deletions =
+      Counter.builder()
+          .name("tablelog_cleanup_deleted_objects_total")
+          .help("Objects that cleanup deleted.")
+          .withoutExemplars()
+          .register(registry);
+  private final Histogram durations =
+      Histogram.builder()
+          .name("tablelog_request_duration_seconds")
+          .help("The time to answer a request.")
+          .labelNames("method")
+          .withoutExemplars()
+          .classicOnly()
+          .classicUpperBounds(0.001, 0.005, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10)
+          .register(registry);
 
   public ServerMetrics(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -57,13 +81,24 @@ public final class ServerMetrics {
   }
 
   public void addGauge(String name, String help, DoubleSupplier value) {
-    GaugeWithCallback.builder().name(name).help(help).callback(callback -> callback.call(value.getAsDouble())).register(registry);
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(callback -> callback.call(value.getAsDouble()))
+        .register(registry);
   }
 
   /** Adds a gauge whose {@code values} are keyed by table name. */
-  public void addTableGauge(String name, String help, Supplier<Map<String, ? extends Number>> values) {
-    GaugeWithCallback.builder().name(name).help(help).labelNames(TABLE_LABEL)
-        .callback(callback -> values.get().forEach((table, value) -> callback.call(value.doubleValue(), table))).register(registry);
+  public void addTableGauge(
+      String name, String help, Supplier<Map<String, ? extends Number>> values) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames(TABLE_LABEL)
+        .callback(
+            callback ->
+                values.get().forEach((table, value) -> callback.call(value.doubleValue(), table)))
+        .register(registry);
   }
 
   public void recordAnswer(String method, long latencyNanos) {
@@ -85,19 +120,25 @@ public final class ServerMetrics {
     if (refusal.getReason() == Refusal.Reason.TABLE_DROPPED) {
       return;
     }
-    String outcome = switch (response.getOutcomeCase()) {
-      case ACCEPTED -> response.getAccepted().getDuplicate() ? "duplicate" : "committed";
-      case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
-      case RETRY_AFTER_MS -> "delayed";
-      case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
-    };
+    String outcome =
+        switch (response.getOutcomeCase()) {
+          case ACCEPTED -> response.getAccepted().getDuplicate() ? "duplicate" : "committed";
+          case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
+          case RETRY_AFTER_MS -> "delayed";
+          case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
+        };
     commits.labelValues(table, outcome).inc();
     if (response.hasAccepted() && !response.getAccepted().getDuplicate()) {
       getStatistics(table).recordCommit(latencyNanos);
     } else if (response.hasRefusal()) {
-      getStatistics(table).recordRefusal(outcome, entry.getBatch().getWriterId(), refusal.getMessage());
-      LOG.atInfo().addKeyValue(TABLE_LABEL, table).addKeyValue("principal", entry.getPrincipal()).addKeyValue("reason", outcome)
-          .addKeyValue("version", refusal.getVersion()).log("Refused a commit");
+      getStatistics(table)
+          .recordRefusal(outcome, entry.getBatch().getWriterId(), refusal.getMessage());
+      LOG.atInfo()
+          .addKeyValue(TABLE_LABEL, table)
+          .addKeyValue("principal", entry.getPrincipal())
+          .addKeyValue("reason", outcome)
+          .addKeyValue("version", refusal.getVersion())
+          .log("Refused a commit");
     }
   }
 
@@ -112,21 +153,26 @@ public final class ServerMetrics {
   /** Returns the Prometheus text format, without the series of tables that are not visible. */
   public byte[] formatMetrics(java.util.function.Predicate<String> isVisible) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    List<MetricSnapshot> snapshots = registry.scrape().stream().map(snapshot -> filterSeries(snapshot, isVisible)).toList();
+    List<MetricSnapshot> snapshots =
+        registry.scrape().stream().map(snapshot -> filterSeries(snapshot, isVisible)).toList();
     writer.write(text, new MetricSnapshots(snapshots));
     return text.toByteArray();
   }
 
-  private static MetricSnapshot filterSeries(MetricSnapshot snapshot, java.util.function.Predicate<String> isVisible) {
-    java.util.function.Predicate<DataPointSnapshot> isKept = series -> {
-      String table = series.getLabels().get(TABLE_LABEL);
-      return table == null || isVisible.test(table);
-    };
+  private static MetricSnapshot filterSeries(
+      MetricSnapshot snapshot, java.util.function.Predicate<String> isVisible) {
+    java.util.function.Predicate<DataPointSnapshot> isKept =
+        series -> {
+          String table = series.getLabels().get(TABLE_LABEL);
+          return table == null || isVisible.test(table);
+        };
     if (snapshot instanceof CounterSnapshot counter) {
-      return new CounterSnapshot(counter.getMetadata(), counter.getDataPoints().stream().filter(isKept).toList());
+      return new CounterSnapshot(
+          counter.getMetadata(), counter.getDataPoints().stream().filter(isKept).toList());
     }
     if (snapshot instanceof GaugeSnapshot gauge) {
-      return new GaugeSnapshot(gauge.getMetadata(), gauge.getDataPoints().stream().filter(isKept).toList());
+      return new GaugeSnapshot(
+          gauge.getMetadata(), gauge.getDataPoints().stream().filter(isKept).toList());
     }
     return snapshot;
   }

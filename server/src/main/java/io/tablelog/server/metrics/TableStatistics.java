@@ -20,7 +20,12 @@ public final class TableStatistics {
   public record RecentRefusal(long timestampMs, String reason, String writerId, String message) {}
 
   /** The commits' rate over the last 10 seconds, and the latency of the last 512. */
-  public record Summary(long commitCount, double commitsPerSecond, double commitP50Ms, double commitP99Ms, List<RecentRefusal> refusals) {}
+  public record Summary(
+      long commitCount,
+      double commitsPerSecond,
+      double commitP50Ms,
+      double commitP99Ms,
+      List<RecentRefusal> refusals) {}
 
   private final Scheduler scheduler;
   private final float[] latenciesMs = new float[SAMPLE_COUNT];
@@ -42,7 +47,12 @@ public final class TableStatistics {
   }
 
   synchronized void recordRefusal(String reason, String writerId, String message) {
-    refusals.addFirst(new RecentRefusal(scheduler.getWallTime().toEpochMilli(), reason, writerId, Ascii.truncate(message, MAX_MESSAGE_LENGTH, "...")));
+    refusals.addFirst(
+        new RecentRefusal(
+            scheduler.getWallTime().toEpochMilli(),
+            reason,
+            writerId,
+            Ascii.truncate(message, MAX_MESSAGE_LENGTH, "...")));
     if (refusals.size() > REFUSAL_COUNT) {
       refusals.removeLast();
     }
@@ -51,9 +61,19 @@ public final class TableStatistics {
   public synchronized Summary summarize() {
     double nowSeconds = scheduler.getNanoTime() / 1e9;
     long oldestSecond = (long) nowSeconds - RATE_WINDOW_SECONDS + 1;
-    long recentCount = IntStream.range(0, RATE_WINDOW_SECONDS).filter(index -> bucketSeconds[index] >= oldestSecond).mapToLong(index -> bucketCounts[index]).sum();
-    float[] sorted = Arrays.copyOf(latenciesMs, (int) Math.max(1, Math.min(commitCount, SAMPLE_COUNT)));
+    long recentCount =
+        IntStream.range(0, RATE_WINDOW_SECONDS)
+            .filter(index -> bucketSeconds[index] >= oldestSecond)
+            .mapToLong(index -> bucketCounts[index])
+            .sum();
+    float[] sorted =
+        Arrays.copyOf(latenciesMs, (int) Math.max(1, Math.min(commitCount, SAMPLE_COUNT)));
     Arrays.sort(sorted);
-    return new Summary(commitCount, recentCount / (nowSeconds - oldestSecond), sorted[sorted.length / 2], sorted[sorted.length * 99 / 100], List.copyOf(refusals));
+    return new Summary(
+        commitCount,
+        recentCount / (nowSeconds - oldestSecond),
+        sorted[sorted.length / 2],
+        sorted[sorted.length * 99 / 100],
+        List.copyOf(refusals));
   }
 }

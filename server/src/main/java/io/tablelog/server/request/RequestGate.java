@@ -1,5 +1,6 @@
 package io.tablelog.server.request;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -10,6 +11,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.server.access.Caller;
@@ -22,12 +24,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import com.google.common.util.concurrent.RateLimiter;
-import io.tablelog.core.service.ServiceException.Code;
 
 /** Checks rights and limits before a request reaches the engines, and measures it. Thread-safe. */
 public final class RequestGate {
@@ -51,14 +51,21 @@ public final class RequestGate {
   private volatile boolean open;
 
   /** Creates a closed gate. {@code planListener} gets the table of each plan that succeeds. */
-  public RequestGate(TableService engines, Consumer<String> planListener, ServerLimits limits, ServerMetrics metrics, Scheduler scheduler) {
+  public RequestGate(
+      TableService engines,
+      Consumer<String> planListener,
+      ServerLimits limits,
+      ServerMetrics metrics,
+      Scheduler scheduler) {
     this.engines = engines;
     this.planListener = planListener;
     this.limits = limits;
     this.metrics = metrics;
     this.scheduler = scheduler;
-    metrics.addGauge("tablelog_pending_commits", "Commit requests in progress.", pendingCommitCount::get);
-    metrics.addGauge("tablelog_pending_reads", "Other requests in progress.", pendingReadCount::get);
+    metrics.addGauge(
+        "tablelog_pending_commits", "Commit requests in progress.", pendingCommitCount::get);
+    metrics.addGauge(
+        "tablelog_pending_reads", "Other requests in progress.", pendingReadCount::get);
   }
 
   /** While the gate is closed, clients are sent to another server. */
@@ -99,19 +106,34 @@ public final class RequestGate {
     long nowNanos = scheduler.getNanoTime();
     long costNanos = TimeUnit.SECONDS.toNanos(1) / limits.maxRequestsPerSecond();
     long limitNanos = nowNanos + RATE_TOLERANCE.toNanos();
-    long previousNanos = rateDeadlineNanos.computeIfAbsent(caller.principal(), unused -> new AtomicLong(nowNanos))
-        .getAndUpdate(deadline -> deadline >= limitNanos ? deadline : Math.max(deadline, nowNanos) + costNanos);
+    long previousNanos =
+        rateDeadlineNanos
+            .computeIfAbsent(caller.principal(), unused -> new AtomicLong(nowNanos))
+            .getAndUpdate(
+                deadline ->
+                    deadline >= limitNanos ? deadline : Math.max(deadline, nowNanos) + costNanos);
     if (previousNanos >= limitNanos) {
-      throw new ServiceException(Code.OVERLOADED, "Principal \"%s\" exceeds %d requests per second".formatted(caller.principal(), limits.maxRequestsPerSecond()));
+      throw new ServiceException(
+          Code.OVERLOADED,
+          "Principal \"%s\" exceeds %d requests per second"
+              .formatted(caller.principal(), limits.maxRequestsPerSecond()));
     }
   }
 
   private ServiceException reportFailure(String method, Throwable wrapped) {
     Throwable cause = Futures.unwrap(wrapped);
-    ServiceException failure = cause instanceof ServiceException known ? known : new ServiceException(Code.INTERNAL, cause.toString(), cause);
+    ServiceException failure =
+        cause instanceof ServiceException known
+            ? known
+            : new ServiceException(Code.INTERNAL, cause.toString(), cause);
     metrics.recordFailure(method, failure.getCode());
-    if ((failure.getCode() == Code.INTERNAL || failure.getCode() == Code.STORAGE_UNAVAILABLE) && logLimiter.tryAcquire()) {
-      LOG.atError().addKeyValue("method", method).addKeyValue("code", failure.getCode()).setCause(failure).log("A request failed");
+    if ((failure.getCode() == Code.INTERNAL || failure.getCode() == Code.STORAGE_UNAVAILABLE)
+        && logLimiter.tryAcquire()) {
+      LOG.atError()
+          .addKeyValue("method", method)
+          .addKeyValue("code", failure.getCode())
+          .setCause(failure)
+          .log("A request failed");
     }
     return failure;
   }
@@ -125,28 +147,54 @@ public final class RequestGate {
 
     @Override
     public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-      return serve("commit", request.getTable(), Right.getRequiredRight(request.getRecord()), pendingCommitCount,
-          () -> request.getRecord().hasEntry() ? commitEntry(stampPrincipal(request)) : engines.commit(request));
+      return serve(
+          "commit",
+          request.getTable(),
+          Right.getRequiredRight(request.getRecord()),
+          pendingCommitCount,
+          () ->
+              request.getRecord().hasEntry()
+                  ? commitEntry(stampPrincipal(request))
+                  : engines.commit(request));
     }
 
     @Override
     public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-      return serve("check_conflicts", request.getTable(), Right.WRITE, pendingReadCount, () -> engines.checkConflicts(request));
+      return serve(
+          "check_conflicts",
+          request.getTable(),
+          Right.WRITE,
+          pendingReadCount,
+          () -> engines.checkConflicts(request));
     }
 
     @Override
     public CompletableFuture<ReadResponse> read(ReadRequest request) {
-      return serve("read", request.getTable(), Right.READ, pendingReadCount, () -> engines.read(request).thenApply(response -> {
-  if (request.hasPredicate()) {
-    planListener.accept(request.getTable());
-  }
-  return response;
-}));
+      return serve(
+          "read",
+          request.getTable(),
+          Right.READ,
+          pendingReadCount,
+          () ->
+              engines
+                  .read(request)
+                  .thenApply(
+                      response -> {
+                        if (request.hasPredicate()) {
+                          planListener.accept(request.getTable());
+                        }
+                        return response;
+                      }));
     }
 
     @Override
     public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-      return serve("read_changes", request.getTable(), Right.READ, pendingReadCount, () -> engines.readChanges(request));
+      return serve(
+          "read_changes",
+          request.getTable(),
+          Right.READ,
+          pendingReadCount,
+          () -> engines.readChanges(request));
     }
 
     private CommitRequest stampPrincipal(CommitRequest request) {
@@ -160,29 +208,45 @@ public final class RequestGate {
 
     private CompletableFuture<CommitResponse> commitEntry(CommitRequest request) {
       long startNanos = scheduler.getNanoTime();
-      return engines.commit(request).thenApply(response -> {
-        metrics.recordEntry(request.getTable(), request.getRecord().getEntry(), response, scheduler.getNanoTime() - startNanos);
-        return response;
-      });
+      return engines
+          .commit(request)
+          .thenApply(
+              response -> {
+                metrics.recordEntry(
+                    request.getTable(),
+                    request.getRecord().getEntry(),
+                    response,
+                    scheduler.getNanoTime() - startNanos);
+                return response;
+              });
     }
 
-    private <R> CompletableFuture<R> serve(String method, String table, Right right, AtomicInteger pendingCount, Supplier<CompletableFuture<R>> call) {
+    private <R> CompletableFuture<R> serve(
+        String method,
+        String table,
+        Right right,
+        AtomicInteger pendingCount,
+        Supplier<CompletableFuture<R>> call) {
       long startNanos = scheduler.getNanoTime();
-      return Futures.call(() -> {
-            if (pendingCount.incrementAndGet() > limits.maxPendingCount()) {
-              throw new ServiceException(Code.OVERLOADED, "The server has %d pending requests".formatted(limits.maxPendingCount()));
-            }
-            checkAdmission(caller, table, right);
-            return call.get();
-          })
-          .handle((response, failure) -> {
-            pendingCount.decrementAndGet();
-            if (failure != null) {
-              throw reportFailure(method, failure);
-            }
-            metrics.recordAnswer(method, scheduler.getNanoTime() - startNanos);
-            return response;
-          });
+      return Futures.call(
+              () -> {
+                if (pendingCount.incrementAndGet() > limits.maxPendingCount()) {
+                  throw new ServiceException(
+                      Code.OVERLOADED,
+                      "The server has %d pending requests".formatted(limits.maxPendingCount()));
+                }
+                checkAdmission(caller, table, right);
+                return call.get();
+              })
+          .handle(
+              (response, failure) -> {
+                pendingCount.decrementAndGet();
+                if (failure != null) {
+                  throw reportFailure(method, failure);
+                }
+                metrics.recordAnswer(method, scheduler.getNanoTime() - startNanos);
+                return response;
+              });
     }
   }
 }

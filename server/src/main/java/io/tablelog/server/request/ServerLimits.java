@@ -1,7 +1,8 @@
 package io.tablelog.server.request;
 
-import io.tablelog.protocol.Wire;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.protocol.Wire;
 
 /**
  * The bounds beyond which a server answers "overloaded" at once.
@@ -10,19 +11,24 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param maxBufferedByteCount for large requests and responses in transit
  * @param maxRequestsPerSecond for each principal
  */
-public record ServerLimits(int maxPendingCount, long maxBufferedByteCount, int maxRequestsPerSecond) {
+public record ServerLimits(
+    int maxPendingCount, long maxBufferedByteCount, int maxRequestsPerSecond) {
   private static final int HEAP_BYTES_PER_PENDING_REQUEST = 64 << 10;
 
   public ServerLimits {
     checkArgument(maxPendingCount > 0, "maxPendingCount=%s must be positive", maxPendingCount);
-    checkArgument(maxBufferedByteCount > 0, "maxBufferedByteCount=%s must be positive", maxBufferedByteCount);
-    checkArgument(maxRequestsPerSecond > 0, "maxRequestsPerSecond=%s must be positive", maxRequestsPerSecond);
+    checkArgument(
+        maxBufferedByteCount > 0, "maxBufferedByteCount=%s must be positive", maxBufferedByteCount);
+    checkArgument(
+        maxRequestsPerSecond > 0, "maxRequestsPerSecond=%s must be positive", maxRequestsPerSecond);
   }
 
   /** Returns limits that fit this JVM's heap. */
   public static ServerLimits computeDefaults() {
     long heapByteCount = Runtime.getRuntime().maxMemory();
-    return new ServerLimits((int) Math.min(50_000, heapByteCount / HEAP_BYTES_PER_PENDING_REQUEST),
-        Math.max(Wire.MAX_REQUEST_BYTE_COUNT + (4L << 20), heapByteCount / 16), 200_000);
+    return new ServerLimits(
+        (int) Math.min(50_000, heapByteCount / HEAP_BYTES_PER_PENDING_REQUEST),
+        Math.max(Wire.MAX_REQUEST_BYTE_COUNT + (4L << 20), heapByteCount / 16),
+        200_000);
   }
 }

@@ -1,17 +1,17 @@
 package io.tablelog.server.rpc;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory of messages in transit. A request is counted as its bytes arrive, so it can be
- * refused before it is complete; a response is counted until the client has taken it. Small messages
- * are exempt, so that large ones cannot starve appends.
+ * refused before it is complete; a response is counted until the client has taken it. Small
+ * messages are exempt, so that large ones cannot starve appends.
  */
 final class BufferBudget extends ServerStreamTracer.Factory {
   private static final Context.Key<Account> ACCOUNT = Context.key("tablelog-buffer-account");

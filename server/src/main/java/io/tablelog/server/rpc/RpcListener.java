@@ -1,7 +1,20 @@
 package io.tablelog.server.rpc;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Message;
+import io.grpc.DecompressorRegistry;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Server;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.util.MutableHandlerRegistry;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.Acknowledgement;
+import io.tablelog.protocol.TablesGrpc;
 import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
 import io.tablelog.server.access.Caller;
@@ -19,20 +32,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.protobuf.Message;
-import io.grpc.DecompressorRegistry;
-import io.grpc.InsecureServerCredentials;
-import io.grpc.Server;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerCredentials;
-import io.grpc.ServerServiceDefinition;
-import io.grpc.TlsServerCredentials;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.util.MutableHandlerRegistry;
-import io.tablelog.protocol.TablesGrpc;
 
 /** Serves the table service over gRPC. */
 public final class RpcListener {
@@ -46,26 +45,37 @@ public final class RpcListener {
   private final Server server;
 
   /** Binds {@code address}. Calls fail until {@link #startServing}. */
-  public RpcListener(InetSocketAddress address, Optional<TlsFiles> tls, Supplier<AccessPolicy> policy, ServerLimits limits, ServerMetrics metrics) throws IOException {
+  public RpcListener(
+      InetSocketAddress address,
+      Optional<TlsFiles> tls,
+      Supplier<AccessPolicy> policy,
+      ServerLimits limits,
+      ServerMetrics metrics)
+      throws IOException {
     this.policy = policy;
     this.metrics = metrics;
-    ServerCredentials credentials = tls.isPresent()
-        ? TlsServerCredentials.create(tls.get().certificateChain().toFile(), tls.get().privateKey().toFile()) : InsecureServerCredentials.create();
+    ServerCredentials credentials =
+        tls.isPresent()
+            ? TlsServerCredentials.create(
+                tls.get().certificateChain().toFile(), tls.get().privateKey().toFile())
+            : InsecureServerCredentials.create();
     BufferBudget budget = new BufferBudget(limits.maxBufferedByteCount());
-    metrics.addGauge("tablelog_buffered_bytes", "Bytes of large messages in transit.", budget::getUsedByteCount);
-    this.server = NettyServerBuilder.forAddress(address, credentials)
-        // Handlers never block, so they run on the transport's threads.
-        .directExecutor()
-        .fallbackHandlerRegistry(handlers)
-        .addStreamTracerFactory(budget)
-        // The budget counts bytes as they arrive, which compression would defeat.
-        .decompressorRegistry(DecompressorRegistry.emptyInstance())
-        .maxInboundMessageSize(Wire.MAX_REQUEST_BYTE_COUNT)
-        .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
-        .permitKeepAliveTime(MIN_KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
-        .keepAliveTime(KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
-        .build()
-        .start();
+    metrics.addGauge(
+        "tablelog_buffered_bytes", "Bytes of large messages in transit.", budget::getUsedByteCount);
+    this.server =
+        NettyServerBuilder.forAddress(address, credentials)
+            // Handlers never block, so they run on the transport's threads.
+            .directExecutor()
+            .fallbackHandlerRegistry(handlers)
+            .addStreamTracerFactory(budget)
+            // The budget counts bytes as they arrive, which compression would defeat.
+            .decompressorRegistry(DecompressorRegistry.emptyInstance())
+            .maxInboundMessageSize(Wire.MAX_REQUEST_BYTE_COUNT)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .permitKeepAliveTime(MIN_KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
+            .keepAliveTime(KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
+            .build()
+            .start();
   }
 
   public int getPort() {
@@ -74,21 +84,37 @@ public final class RpcListener {
 
   /** Routes requests through {@code gate}, and the tables of Follow calls to {@code follow}. */
   public void startServing(RequestGate gate, Consumer<String> follow) {
-    handlers.addService(ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
-        .addMethod(TablesGrpc.getCommitMethod(), requireCaller((caller, request) -> gate.createService(caller).commit(request)))
-        .addMethod(TablesGrpc.getCheckConflictsMethod(), requireCaller((caller, request) -> gate.createService(caller).checkConflicts(request)))
-        .addMethod(TablesGrpc.getReadMethod(), requireCaller((caller, request) -> gate.createService(caller).read(request)))
-        .addMethod(TablesGrpc.getReadChangesMethod(), requireCaller((caller, request) -> gate.createService(caller).readChanges(request)))
-        .addMethod(TablesGrpc.getFollowMethod(), requireCaller((caller, request) -> {
-          gate.checkAdmission(caller, request.getTable(), Right.READ);
-          follow.accept(request.getTable());
-          return completedFuture(Acknowledgement.getDefaultInstance());
-        }))
-        .addMethod(TablesGrpc.getPingMethod(), requireCaller((caller, request) -> {
-          gate.checkOpen();
-          return completedFuture(Acknowledgement.getDefaultInstance());
-        }))
-        .build());
+    handlers.addService(
+        ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
+            .addMethod(
+                TablesGrpc.getCommitMethod(),
+                requireCaller((caller, request) -> gate.createService(caller).commit(request)))
+            .addMethod(
+                TablesGrpc.getCheckConflictsMethod(),
+                requireCaller(
+                    (caller, request) -> gate.createService(caller).checkConflicts(request)))
+            .addMethod(
+                TablesGrpc.getReadMethod(),
+                requireCaller((caller, request) -> gate.createService(caller).read(request)))
+            .addMethod(
+                TablesGrpc.getReadChangesMethod(),
+                requireCaller((caller, request) -> gate.createService(caller).readChanges(request)))
+            .addMethod(
+                TablesGrpc.getFollowMethod(),
+                requireCaller(
+                    (caller, request) -> {
+                      gate.checkAdmission(caller, request.getTable(), Right.READ);
+                      follow.accept(request.getTable());
+                      return completedFuture(Acknowledgement.getDefaultInstance());
+                    }))
+            .addMethod(
+                TablesGrpc.getPingMethod(),
+                requireCaller(
+                    (caller, request) -> {
+                      gate.checkOpen();
+                      return completedFuture(Acknowledgement.getDefaultInstance());
+                    }))
+            .build());
   }
 
   /** Takes no new calls, and gives the pending ones until {@code timeout} to finish. */
@@ -104,12 +130,19 @@ public final class RpcListener {
   }
 
   /** Authenticates from the headers, so that an unknown caller's message is never read. */
-  private <Q, R extends Message> ServerCallHandler<Q, R> requireCaller(BiFunction<Caller, Q, CompletableFuture<R>> handler) {
+  private <Q, R extends Message> ServerCallHandler<Q, R> requireCaller(
+      BiFunction<Caller, Q, CompletableFuture<R>> handler) {
     return (call, headers) -> {
       String header = headers.get(Wire.AUTHORIZATION);
-      Optional<Caller> caller = policy.get().authenticate(
-          header != null && header.startsWith(Wire.BEARER_PREFIX) ? header.substring(Wire.BEARER_PREFIX.length()) : null);
-      UnaryCall<Q, R> listener = new UnaryCall<>(call, request -> handler.apply(caller.orElseThrow(), request), metrics);
+      Optional<Caller> caller =
+          policy
+              .get()
+              .authenticate(
+                  header != null && header.startsWith(Wire.BEARER_PREFIX)
+                      ? header.substring(Wire.BEARER_PREFIX.length())
+                      : null);
+      UnaryCall<Q, R> listener =
+          new UnaryCall<>(call, request -> handler.apply(caller.orElseThrow(), request), metrics);
       if (caller.isPresent()) {
         listener.readRequest();
       } else {

@@ -1,12 +1,5 @@
 package io.tablelog.server.rpc;
 
-import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.service.ServiceException;
-import io.tablelog.protocol.Wire;
-import io.tablelog.server.metrics.ServerMetrics;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
@@ -14,6 +7,13 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.protocol.Wire;
+import io.tablelog.server.metrics.ServerMetrics;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** One request and its answer. */
 final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
@@ -24,7 +24,8 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   private final AtomicBoolean answered = new AtomicBoolean();
   private boolean received;
 
-  UnaryCall(ServerCall<Q, R> call, Function<Q, CompletableFuture<R>> handler, ServerMetrics metrics) {
+  UnaryCall(
+      ServerCall<Q, R> call, Function<Q, CompletableFuture<R>> handler, ServerMetrics metrics) {
     this.call = call;
     this.handler = handler;
     this.metrics = metrics;
@@ -49,13 +50,20 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
     if (answered.get()) {
       return;
     }
-    var unused = Futures.call(() -> handler.apply(request)).whenComplete((response, failure) -> {
-      if (failure == null) {
-        sendResponse(response);
-      } else {
-        sendFailure(Futures.unwrap(failure) instanceof ServiceException known ? known : new ServiceException(ServiceException.Code.INTERNAL, failure.toString()));
-      }
-    });
+    var unused =
+        Futures.call(() -> handler.apply(request))
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure == null) {
+                    sendResponse(response);
+                  } else {
+                    sendFailure(
+                        Futures.unwrap(failure) instanceof ServiceException known
+                            ? known
+                            : new ServiceException(
+                                ServiceException.Code.INTERNAL, failure.toString()));
+                  }
+                });
   }
 
   @Override

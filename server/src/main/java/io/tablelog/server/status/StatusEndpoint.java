@@ -1,6 +1,7 @@
 package io.tablelog.server.status;
-import com.google.common.collect.Maps;
 
+import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
@@ -22,8 +23,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-import com.google.common.io.Resources;
-
 /** Reports what is in this server's memory. It reads no storage, so it works during an outage. */
 public final class StatusEndpoint implements HttpEndpoint {
   private static final int MAX_LISTED_LEASE_COUNT = 20;
@@ -39,11 +38,25 @@ public final class StatusEndpoint implements HttpEndpoint {
    * @param cleanupLagSeconds null unless this server cleans the table
    * @param leases the least recently renewed
    */
-  public record TableStatus(String name, long version, long fileCount, String committer, TableStatistics.Summary commits,
-      long checkpointLag, @Nullable Double cleanupLagSeconds, long oldestRetainedVersion, int leaseCount, List<LeaseStatus> leases) {}
+  public record TableStatus(
+      String name,
+      long version,
+      long fileCount,
+      String committer,
+      TableStatistics.Summary commits,
+      long checkpointLag,
+      @Nullable Double cleanupLagSeconds,
+      long oldestRetainedVersion,
+      int leaseCount,
+      List<LeaseStatus> leases) {}
 
   /** One open lease. */
-  public record LeaseStatus(long id, String owner, long renewedTimestampMs, @Nullable Long pinnedVersion, boolean marked) {}
+  public record LeaseStatus(
+      long id,
+      String owner,
+      long renewedTimestampMs,
+      @Nullable Long pinnedVersion,
+      boolean marked) {}
 
   private final EnginePool pool;
   private final ServerMetrics metrics;
@@ -52,25 +65,47 @@ public final class StatusEndpoint implements HttpEndpoint {
   private final Supplier<Map<String, Double>> cleanupLagSeconds;
 
   /** Also registers the gauges of the loaded tables. */
-  public StatusEndpoint(EnginePool pool, ServerMetrics metrics, String address, List<String> members, Supplier<Map<String, Double>> cleanupLagSeconds) {
+  public StatusEndpoint(
+      EnginePool pool,
+      ServerMetrics metrics,
+      String address,
+      List<String> members,
+      Supplier<Map<String, Double>> cleanupLagSeconds) {
     this.pool = pool;
     this.metrics = metrics;
     this.address = address;
     this.members = members;
     this.cleanupLagSeconds = cleanupLagSeconds;
-    addStateGauge("tablelog_table_version", "The newest version that this server has seen.", TableState::getVersion);
-    addStateGauge("tablelog_table_files", "Live data files.", state -> state.getHeader().getFileCount());
+    addStateGauge(
+        "tablelog_table_version",
+        "The newest version that this server has seen.",
+        TableState::getVersion);
+    addStateGauge(
+        "tablelog_table_files", "Live data files.", state -> state.getHeader().getFileCount());
     addStateGauge("tablelog_open_leases", "Open leases.", state -> state.getLeases().size());
-    addStateGauge("tablelog_checkpoint_lag_objects", "Log objects after the newest checkpoint.", StatusEndpoint::computeCheckpointLag);
-    metrics.addTableGauge("tablelog_cleanup_lag_seconds", "How long a successful cleanup pass is overdue.", cleanupLagSeconds::get);
-    metrics.addGauge("tablelog_cache_bytes", "Memory of the cached checkpoint parts.", pool.getPartCache()::getByteCount);
-    metrics.addGauge("tablelog_cache_limit_bytes", "The limit of tablelog_cache_bytes.", pool.getPartCache()::getMaxByteCount);
+    addStateGauge(
+        "tablelog_checkpoint_lag_objects",
+        "Log objects after the newest checkpoint.",
+        StatusEndpoint::computeCheckpointLag);
+    metrics.addTableGauge(
+        "tablelog_cleanup_lag_seconds",
+        "How long a successful cleanup pass is overdue.",
+        cleanupLagSeconds::get);
+    metrics.addGauge(
+        "tablelog_cache_bytes",
+        "Memory of the cached checkpoint parts.",
+        pool.getPartCache()::getByteCount);
+    metrics.addGauge(
+        "tablelog_cache_limit_bytes",
+        "The limit of tablelog_cache_bytes.",
+        pool.getPartCache()::getMaxByteCount);
   }
 
   @Override
   public HttpResponse handleRequest(HttpRequest request) throws IOException {
     if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
-      return HttpResponse.ofError(405, "UnsupportedOperationException", "Only GET and HEAD are supported");
+      return HttpResponse.ofError(
+          405, "UnsupportedOperationException", "Only GET and HEAD are supported");
     }
     Caller caller = request.caller();
     return switch (request.uri().getPath()) {
@@ -78,33 +113,62 @@ public final class StatusEndpoint implements HttpEndpoint {
       case "/status.js" -> readResource("status.js", "text/javascript");
       case "/status.css" -> readResource("status.css", "text/css");
       case "/status.json" -> HttpResponse.ofJson(200, describeServer(caller));
-      case "/metrics" -> new HttpResponse(200, metrics.getContentType(), metrics.formatMetrics(table -> caller.hasRight(table, Right.READ)));
+      case "/metrics" ->
+          new HttpResponse(
+              200,
+              metrics.getContentType(),
+              metrics.formatMetrics(table -> caller.hasRight(table, Right.READ)));
       default -> HttpResponse.ofError(404, "NotFoundException", "No such path");
     };
   }
 
   private static HttpResponse readResource(String name, String mediaType) throws IOException {
-    return new HttpResponse(200, mediaType + "; charset=utf-8", Resources.toByteArray(Resources.getResource(StatusEndpoint.class, name)));
+    return new HttpResponse(
+        200,
+        mediaType + "; charset=utf-8",
+        Resources.toByteArray(Resources.getResource(StatusEndpoint.class, name)));
   }
 
   private ServerStatus describeServer(Caller caller) {
     Map<String, Double> cleanupLags = cleanupLagSeconds.get();
-    return new ServerStatus(address, members, listStates().entrySet().stream()
-        .filter(table -> caller.hasRight(table.getKey(), Right.READ))
-        .map(table -> describeTable(table.getKey(), table.getValue(), cleanupLags.get(table.getKey())))
-        .toList());
+    return new ServerStatus(
+        address,
+        members,
+        listStates().entrySet().stream()
+            .filter(table -> caller.hasRight(table.getKey(), Right.READ))
+            .map(
+                table ->
+                    describeTable(
+                        table.getKey(), table.getValue(), cleanupLags.get(table.getKey())))
+            .toList());
   }
 
   private TableStatus describeTable(String name, TableState state, @Nullable Double cleanupLag) {
-    List<LeaseStatus> leases = state.getLeases().values().stream()
-        .sorted(Comparator.comparingLong(Lease::getRenewedSequence))
-        .limit(MAX_LISTED_LEASE_COUNT)
-        .map(lease -> new LeaseStatus(lease.getId(), lease.getOwner(), lease.getRenewedTimestampMs(),
-            lease.hasPinnedVersion() ? lease.getPinnedVersion() : null, lease.getMarkedSequence() != 0))
-        .toList();
+    List<LeaseStatus> leases =
+        state.getLeases().values().stream()
+            .sorted(Comparator.comparingLong(Lease::getRenewedSequence))
+            .limit(MAX_LISTED_LEASE_COUNT)
+            .map(
+                lease ->
+                    new LeaseStatus(
+                        lease.getId(),
+                        lease.getOwner(),
+                        lease.getRenewedTimestampMs(),
+                        lease.hasPinnedVersion() ? lease.getPinnedVersion() : null,
+                        lease.getMarkedSequence() != 0))
+            .toList();
     TableHeader header = state.getHeader();
-    return new TableStatus(name, state.getVersion(), header.getFileCount(), state.position().writerAddress(), metrics.getStatistics(name).summarize(),
-        computeCheckpointLag(state), cleanupLag, Math.max(header.getIncarnation(), header.getRetention().getVersion()), state.getLeases().size(), leases);
+    return new TableStatus(
+        name,
+        state.getVersion(),
+        header.getFileCount(),
+        state.position().writerAddress(),
+        metrics.getStatistics(name).summarize(),
+        computeCheckpointLag(state),
+        cleanupLag,
+        Math.max(header.getIncarnation(), header.getRetention().getVersion()),
+        state.getLeases().size(),
+        leases);
   }
 
   private void addStateGauge(String name, String help, Function<TableState, Number> getValue) {
@@ -114,7 +178,10 @@ public final class StatusEndpoint implements HttpEndpoint {
   private Map<String, TableState> listStates() {
     Map<String, TableState> states = new TreeMap<>();
     for (TableEngine engine : pool.listEngines()) {
-      engine.findState().filter(state -> state.getHeader().hasDefinition()).ifPresent(state -> states.put(engine.getName(), state));
+      engine
+          .findState()
+          .filter(state -> state.getHeader().hasDefinition())
+          .ifPresent(state -> states.put(engine.getName(), state));
     }
     return states;
   }

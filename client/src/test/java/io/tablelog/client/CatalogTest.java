@@ -1,0 +1,88 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.DEFINITION;
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendBatch;
+import static io.tablelog.client.TestFiles.appendFiles;
+import static io.tablelog.client.TestFiles.createFile;
+import static io.tablelog.client.TestFiles.createFiles;
+import static io.tablelog.client.TestFiles.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.file.DataFile;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest extends DirectModeFixture {
+  @Test
+  void listsOnlyExistingTables() {
+    catalog.createTable("dropped", DEFINITION);
+    catalog.dropTable("dropped");
+    store.put("not a table/file", new byte[1]).join();
+    assertThat(catalog.listTables()).containsExactly("tags");
+    assertThatThrownBy(() -> catalog.createTable("tags", DEFINITION))
+        .isInstanceOf(TableExistsException.class);
+    assertThatThrownBy(() -> catalog.loadTable("dropped"))
+        .isInstanceOf(TableNotFoundException.class);
+  }
+
+  @Test
+  void refusesNamesThatAreNotOneDirectory() {
+    for (String name : List.of("", "..", "a/b", "tags/log", "x".repeat(129))) {
+      assertThatThrownBy(() -> catalog.createTable(name, DEFINITION))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void separatesARecreatedTableFromOldHandles() {
+    long originalVersion = appendBatch(table, BatchId.of("writer", 1)).version();
+    try (Append pending = table.beginAppend()) {
+      addFiles(pending, "a", 1);
+      catalog.dropTable("tags");
+      Table recreated = catalog.createTable("tags", DEFINITION);
+      assertThatThrownBy(() -> pending.commit(BatchId.of("writer", 2)))
+          .isInstanceOf(TableDroppedException.class);
+      assertThatThrownBy(table::getSnapshot).isInstanceOf(TableNotFoundException.class);
+      assertThatThrownBy(() -> recreated.getSnapshotAt(originalVersion))
+          .isInstanceOf(VersionUnavailableException.class);
+      assertThat(appendBatch(recreated, BatchId.of("writer", 1)).duplicate()).isFalse();
+    }
+  }
+
+  @Test
+  void releasesLeasesOnCloseExceptDurableOnes() {
+    List<DataFile> files;
+    try (Catalog other = Catalog.builder().setObjectStore(store).build()) {
+      Table handle = other.loadTable("tags");
+      appendFiles(handle, "a", 1);
+      handle.beginTransaction();
+      files = createFiles(handle.openLease(Duration.ofDays(3)).createFileAllocator(), "b", 3000);
+    }
+    assertThat(table.getLeases())
+        .extracting(LeaseInfo::timeout)
+        .containsExactly(Duration.ofDays(3));
+    Committed committed = table.commitFiles(files, BatchId.of("flink", 1));
+    assertThat(table.commitFiles(files, BatchId.of("flink", 1)))
+        .isEqualTo(new Committed(committed.version(), true));
+    assertThatThrownBy(() -> table.commitFiles(files, BatchId.of("flink", 2)))
+        .isInstanceOf(FilesAlreadyAddedException.class);
+    assertThat(table.getSnapshot().getFileCount()).isEqualTo(3001);
+  }
+
+  @Test
+  void importsOnlyFromOutsideTables() {
+    String inside = table.getLocation() + "/data";
+    assertThatThrownBy(
+            () -> table.importFiles(inside, List.of(createFile(inside + "/a.parquet", "a"))))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("inside table tags");
+    DataFile outside = createFile("/lake/a.parquet", "a");
+    table.importFiles("/lake", List.of(outside));
+    assertThatThrownBy(() -> table.importFiles("/lake", List.of(outside)))
+        .isInstanceOf(FilesAlreadyAddedException.class);
+    assertThat(listFiles(table)).extracting(table::getLocation).containsExactly("/lake/a.parquet");
+  }
+}

@@ -1,0 +1,130 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendBatch;
+import static io.tablelog.client.TestFiles.appendFiles;
+import static io.tablelog.client.TestFiles.hasTag;
+import static io.tablelog.client.TestFiles.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.file.DataFile;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends DirectModeFixture {
+  private final List<DataFile> inputs = appendFiles(table, "a", 2);
+
+  @Test
+  void commitsBesideAppendsToOtherPartitions() {
+    try (Transaction merge = table.beginTransaction()) {
+      merge.removeFiles(merge.scanFiles(hasTag("a")));
+      List<DataFile> outputs = addFiles(merge, "a", 1);
+      appendFiles(table, "b", 1);
+      merge.checkConflicts();
+      merge.commit(BatchId.of("merge", 1));
+      assertThat(table.planScan(hasTag("a")).files()).isEqualTo(outputs);
+    }
+    assertThat(table.getLeases()).allMatch(lease -> lease.pinnedVersion().isEmpty());
+  }
+
+  @Test
+  void recordsAScanThroughItsSnapshotEvenIfNothingMatches() {
+    try (Transaction transaction = table.beginTransaction()) {
+      assertThat(transaction.getSnapshot().iterateFiles(hasTag("b"))).isEmpty();
+      addFiles(transaction, "c", 1);
+      List<DataFile> phantom = appendFiles(table, "b", 1);
+      assertThatThrownBy(transaction::checkConflicts).isInstanceOf(CommitConflictException.class);
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .isInstanceOfSatisfying(
+              CommitConflictException.class,
+              conflict -> {
+                assertThat(conflict.getConflictingVersion()).isEqualTo(3);
+                assertThat(conflict.getConflictingFiles()).isEqualTo(phantom);
+              });
+    }
+  }
+
+  @Test
+  void advancesAfterAConflictAndRedoesOnlyTheChange() {
+    try (Transaction merge = table.beginTransaction()) {
+      Snapshot original = merge.getSnapshot();
+      merge.removeFiles(merge.scanFiles(hasTag("a")));
+      merge.cancelAdditions(addFiles(merge, "a", 1));
+      addFiles(merge, "a", 8000);
+      List<DataFile> late = appendFiles(table, "a", 1);
+      appendFiles(table, "b", 1);
+      assertThatThrownBy(() -> merge.commit(BatchId.of("merge", 1)))
+          .isInstanceOf(CommitConflictException.class);
+      assertThat(merge.advance()).extracting(Change::addedFiles).containsExactly(late);
+      assertThatThrownBy(() -> original.scanFiles(hasTag("b")))
+          .isInstanceOf(IllegalStateException.class);
+      merge.removeFiles(late);
+      merge.commit(BatchId.of("merge", 1));
+    }
+    assertThat(table.getSnapshot().getFileCount()).isEqualTo(8001);
+  }
+
+  @Test
+  void compactsBesideAppendsAndReportsALostInput() {
+    try (Transaction winner = table.beginTransaction();
+        Transaction loser = table.beginTransaction()) {
+      for (Transaction compaction : List.of(winner, loser)) {
+        compaction.removeFiles(compaction.scanFilesForCompaction(hasTag("a")));
+        addFiles(compaction, "a", 2);
+      }
+      appendFiles(table, "a", 1);
+      winner.commitWithoutBatchId();
+      assertThatThrownBy(loser::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      assertThat(loser.advance())
+          .singleElement()
+          .satisfies(
+              change -> {
+                assertThat(change.entry().kind()).isEqualTo(HistoryEntry.Kind.COMPACTION);
+                assertThat(change.removedFiles()).containsExactlyInAnyOrderElementsOf(inputs);
+              });
+    }
+  }
+
+  @Test
+  void checksFromAnOlderSnapshot() {
+    Snapshot planned = table.getSnapshot();
+    appendFiles(table, "a", 1);
+    try (Transaction transaction = table.beginTransaction(planned)) {
+      transaction.recordRead(hasTag("a"));
+      transaction.removeFiles(inputs);
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void ordersAReservedPartitionsAppendAfterTheHolder() {
+    try (Transaction merge = table.beginTransaction();
+        Append append = table.beginAppend()) {
+      merge.declare(hasTag("a"));
+      merge.reserve(hasTag("a"), Duration.ofMinutes(1));
+      assertThat(table.getLeases())
+          .anyMatch(
+              lease -> lease.declaredPredicate().isPresent() && lease.reservedUntil().isPresent());
+      addFiles(append, "a", 1);
+      CompletableFuture<Committed> delayed = append.commitAsync(BatchId.of("stream", 1));
+      appendFiles(table, "b", 1);
+      merge.removeFiles(merge.scanFiles(hasTag("a")));
+      assertThat(merge.commitWithoutBatchId().version()).isLessThan(delayed.join().version());
+    }
+  }
+
+  @Test
+  void releasesItsLeaseWhenTheBatchIsADuplicate() {
+    appendBatch(table, BatchId.of("job", 1));
+    try (Transaction rerun = table.beginTransaction()) {
+      rerun.removeFiles(rerun.scanFiles(hasTag("a")));
+      assertThat(rerun.commit(BatchId.of("job", 1)).duplicate()).isTrue();
+    }
+    assertThat(listFiles(table)).hasSize(3);
+    assertThat(table.getLeases()).allMatch(lease -> lease.pinnedVersion().isEmpty());
+  }
+}

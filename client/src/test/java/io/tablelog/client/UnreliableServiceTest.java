@@ -1,0 +1,128 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendFiles;
+import static io.tablelog.client.TestFiles.hasTag;
+import static io.tablelog.client.TestFiles.listFiles;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ChangesResponse;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ConflictResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Loses and delays responses between a handle and the real engine. */
+class UnreliableServiceTest extends DirectModeFixture {
+  private final Scheduler scheduler = SystemScheduler.getInstance();
+  private final EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
+  private final Queue<UnaryOperator<CompletableFuture<CommitResponse>>> commitFaults =
+      new ConcurrentLinkedQueue<>();
+  private final Queue<UnaryOperator<CompletableFuture<ReadResponse>>> readFaults =
+      new ConcurrentLinkedQueue<>();
+  private final AsyncCatalog unreliable =
+      new AsyncCatalog(
+          scheduler,
+          store,
+          new UnreliableService(),
+          new ClientSettings("test", Duration.ofHours(1), Duration.ofMinutes(1)));
+  private final AsyncTable handle = unreliable.loadTable("tags").join();
+
+  @AfterEach
+  void closePool() {
+    unreliable.close().thenCompose(unused -> pool.shutDown()).join();
+  }
+
+  @Test
+  void commitsOnceWhenAResponseIsLost() {
+    try (Append append = handle.beginAppend().join()) {
+      addFiles(append, "a", 1);
+      loseCommitResponse(ServiceException.Code.SERVER_UNAVAILABLE);
+      assertThat(append.commitWithoutBatchId().version()).isEqualTo(2);
+    }
+    assertThat(listFiles(table)).hasSize(1);
+  }
+
+  @Test
+  void freezesTheRequestAfterAnUnknownOutcome() {
+    try (Append append = handle.beginAppend().join()) {
+      addFiles(append, "a", 1);
+      loseCommitResponse(ServiceException.Code.INTERNAL);
+      assertThatThrownBy(() -> append.commit(BatchId.of("writer", 1)))
+          .isInstanceOf(CommitOutcomeUnknownException.class);
+      assertThatThrownBy(() -> addFiles(append, "a", 1)).isInstanceOf(IllegalStateException.class);
+      assertThatThrownBy(() -> append.commit(BatchId.of("writer", 2)))
+          .isInstanceOf(IllegalStateException.class);
+      assertThat(append.commit(BatchId.of("writer", 1))).isEqualTo(new Committed(2, true));
+    }
+  }
+
+  @Test
+  void neverDeliversAnOlderHeadAfterANewerOne() {
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    readFaults.add(
+        response ->
+            response
+                .whenComplete((value, failure) -> answered.complete(null))
+                .thenCombine(delivery, (value, unused) -> value));
+    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
+    answered.join();
+    List<DataFile> files = appendFiles(table, "a", 1);
+    assertThat(handle.getSnapshot(Duration.ZERO).join().getVersion()).isEqualTo(2);
+    delivery.complete(null);
+    assertThat(slowPlan.join().files()).isEqualTo(files);
+  }
+
+  private void loseCommitResponse(ServiceException.Code code) {
+    commitFaults.add(
+        response ->
+            response.thenCompose(lost -> failedFuture(new ServiceException(code, "injected"))));
+  }
+
+  private final class UnreliableService implements TableService {
+    @Override
+    public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+      return Objects.requireNonNullElse(
+              commitFaults.poll(), UnaryOperator.<CompletableFuture<CommitResponse>>identity())
+          .apply(pool.commit(request));
+    }
+
+    @Override
+    public CompletableFuture<ReadResponse> read(ReadRequest request) {
+      return Objects.requireNonNullElse(
+              readFaults.poll(), UnaryOperator.<CompletableFuture<ReadResponse>>identity())
+          .apply(pool.read(request));
+    }
+
+    @Override
+    public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+      return pool.checkConflicts(request);
+    }
+
+    @Override
+    public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+      return pool.readChanges(request);
+    }
+  }
+}

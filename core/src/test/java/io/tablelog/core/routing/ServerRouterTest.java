@@ -1,0 +1,217 @@
+package io.tablelog.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.runtime.ManualScheduler;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All times are virtual. Server ids equal their ranks. */
+class ServerRouterTest {
+  private static final String TABLE = "tags";
+  private static final CommitRequest COMMIT = CommitRequest.newBuilder().setTable(TABLE).build();
+  private static final ReadRequest READ = ReadRequest.newBuilder().setTable(TABLE).build();
+  private static final int DIRECT_ID = 99;
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final List<String> addresses =
+      ServerRanking.rankServers(TABLE, List.of("a:1", "b:1", "c:1"));
+  private final List<FakeServer> servers =
+      IntStream.range(0, 3).mapToObj(rank -> new FakeServer(scheduler, rank)).toList();
+  private final FakeServer direct = new FakeServer(scheduler, DIRECT_ID);
+  private final ServerRouter router =
+      new ServerRouter(
+          scheduler,
+          IntStream.range(0, 3).boxed().collect(Collectors.toMap(addresses::get, servers::get)),
+          () -> direct,
+          RoutingSettings.DEFAULT);
+  private final TableService service =
+      new RetryingTableService(router.createService(), scheduler, Duration.ofSeconds(30));
+
+  @BeforeEach
+  void connect() {
+    assertThat(commitWithin(100)).isEqualTo(0);
+    servers.get(0).commits.clear();
+  }
+
+  @Test
+  void keepsOtherRanksWhenAMemberLeaves() {
+    List<String> members = List.of("a:1", "b:1", "c:1", "d:1");
+    Set<String> committers = new HashSet<>();
+    for (int index = 0; index < 100; index++) {
+      List<String> ranks = new ArrayList<>(ServerRanking.rankServers("table" + index, members));
+      committers.add(ranks.get(0));
+      ranks.remove("a:1");
+      assertThat(ServerRanking.rankServers("table" + index, List.of("d:1", "c:1", "b:1")))
+          .isEqualTo(ranks);
+    }
+    assertThat(committers).hasSameElementsAs(members);
+  }
+
+  @Test
+  void failsOverAtOnceAfterAConnectionError() {
+    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(commitWithin(65)).isEqualTo(1);
+    assertThat(servers.get(1).commits.get(0).getUnreachableServersList())
+        .containsExactly(addresses.get(0));
+  }
+
+  @Test
+  void failsOverFromAPausedServerAfterTheSilenceTimeout() {
+    servers.get(0).paused = true;
+    assertThat(commitWithin(450)).isEqualTo(1);
+    assertThat(commitWithin(65)).isEqualTo(1);
+    assertThat(servers.get(0).commits).hasSize(1);
+  }
+
+  @Test
+  void staysOnASlowServerThatAnswersPings() {
+    servers.get(0).latency = Duration.ofMillis(1500);
+    assertThat(commitWithin(1600)).isEqualTo(0);
+    assertThat(servers.get(1).commits).isEmpty();
+  }
+
+  @Test
+  void suspectsNoServerAfterAPauseOfTheClient() {
+    servers.get(0).latency = Duration.ofMillis(200);
+    CompletableFuture<CommitResponse> response = router.createService().commit(COMMIT);
+    scheduler.pauseFor(Duration.ofSeconds(1));
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(response).isCompletedWithValue(servers.get(0).accept());
+    assertThat(servers.get(1).commits).isEmpty();
+  }
+
+  @Test
+  void leavesAServerThatIsCutOffFromStorage() {
+    servers.get(0).latency = Duration.ofHours(1);
+    assertThat(commitWithin(2500)).isEqualTo(1);
+    assertThat(commitWithin(65)).isEqualTo(1);
+    assertThat(
+            List.of(readWithin(router.createService(), 65), readWithin(router.createService(), 65)))
+        .containsOnly(1L);
+  }
+
+  @Test
+  void remembersTheCommitterThatARedirectNames() {
+    servers.get(0).redirectTo(addresses.get(2));
+    assertThat(commitWithin(125)).isEqualTo(2);
+    assertThat(commitWithin(65)).isEqualTo(2);
+  }
+
+  @Test
+  void ignoresARedirectToANonMember() {
+    servers.get(0).redirectTo("unknown:1");
+    assertThat(commitWithin(125)).isEqualTo(0);
+  }
+
+  @Test
+  void endsARedirectCycle() {
+    servers.get(0).redirectTo(addresses.get(1));
+    servers.get(1).redirectTo(addresses.get(0));
+    assertThat(commitWithin(200)).isEqualTo(0);
+  }
+
+  @Test
+  void commitsDirectlyUntilAServerReturns() {
+    servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
+    assertThat(commitWithin(200)).isEqualTo(DIRECT_ID);
+    servers.forEach(server -> server.failureCode = null);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(commitWithin(200))
+        .as("the request that triggers the probes does not wait")
+        .isEqualTo(DIRECT_ID);
+    assertThat(commitWithin(65)).isEqualTo(0);
+  }
+
+  @Test
+  void movesAStarvedDirectCommitToARecoveredServer() {
+    servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
+    direct.paused = true;
+    scheduler.schedule(Duration.ofSeconds(3), () -> servers.get(1).failureCode = null);
+    assertThat(commitWithin(6000)).isEqualTo(1);
+  }
+
+  @Test
+  void boundsTheRequestRateDuringAStorageOutage() {
+    servers.forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
+    CompletableFuture<CommitResponse> response = service.commit(COMMIT);
+    scheduler.runFor(Duration.ofSeconds(31));
+    assertThatThrownBy(() -> response.getNow(null))
+        .hasMessageContaining("request timeout")
+        .hasMessageContaining("STORAGE_UNAVAILABLE");
+    assertThat(servers.get(0).commits.size()).isBetween(10, 36);
+    assertThat(servers.get(2).commits).isEmpty();
+    assertThat(direct.commits).isEmpty();
+  }
+
+  @Test
+  void keepsCommitsOnAnOverloadedServerAndSpillsReads() {
+    servers.get(0).failureCode = Code.OVERLOADED;
+    servers.get(1).failureCode = Code.OVERLOADED;
+    assertThat(readWithin(service, 70)).isEqualTo(2);
+    scheduler.schedule(Duration.ofMillis(500), () -> servers.get(0).failureCode = null);
+    assertThat(commitWithin(2000)).isEqualTo(0);
+    assertThat(servers.get(1).commits).isEmpty();
+  }
+
+  @Test
+  void spreadsHandlesOverTheReadServersAndKeepsEachOnOne() {
+    for (int handle = 0; handle < 10; handle++) {
+      TableService reader = router.createService();
+      assertThat(readWithin(reader, 65)).isEqualTo(readWithin(reader, 65));
+    }
+    assertThat(servers).extracting(server -> server.readCount).containsExactly(10, 10, 0);
+  }
+
+  @Test
+  void waitsForAReservationBeyondTheRequestTimeout() {
+    servers.get(0).responder =
+        request -> CommitResponse.newBuilder().setRetryAfterMs(60_000).build();
+    scheduler.schedule(
+        Duration.ofSeconds(40),
+        () -> servers.get(0).responder = request -> servers.get(0).accept());
+    assertThat(commitWithin(41_000)).isEqualTo(0);
+  }
+
+  @Test
+  void doesNotRepeatAnInvalidRequest() {
+    servers.get(0).failureCode = Code.INVALID_REQUEST;
+    assertThatThrownBy(() -> commitWithin(1000)).hasMessageContaining("INVALID_REQUEST");
+    assertThat(servers).extracting(server -> server.commits.size()).containsExactly(1, 0, 0);
+  }
+
+  @Test
+  void sendsNothingWhileIdle() {
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(scheduler.countTasks()).isZero();
+    assertThat(servers).extracting(server -> server.pingCount).containsExactly(1, 1, 0);
+  }
+
+  private long commitWithin(long milliseconds) {
+    return awaitResult(service.commit(COMMIT), milliseconds).getAccepted().getVersion();
+  }
+
+  private long readWithin(TableService reader, long milliseconds) {
+    return awaitResult(reader.read(READ), milliseconds).getVersion();
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future, long milliseconds) {
+    scheduler.runFor(Duration.ofMillis(milliseconds));
+    assertThat(future).isDone();
+    return future.join();
+  }
+}
