@@ -8,16 +8,16 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Replaces the disks of stopped nodes. */
-final class Directories {
+public final class Directories {
   private Directories() {}
 
-  static void deleteDirectory(Path directory) throws IOException {
+  public static void deleteDirectory(Path directory) throws IOException {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
-  static void replaceDirectory(Path source, Path target) throws IOException {
+  public static void replaceDirectory(Path source, Path target) throws IOException {
     deleteDirectory(target);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {

@@ -18,21 +18,21 @@ import java.util.Random;
 import java.util.regex.Pattern;
 
 /** Sends raw S3 requests to one node, without retries. */
-record S3TestClient(URI endpoint, Duration timeout) {
-  static final String BUCKET = "test-bucket";
+public record S3TestClient(URI endpoint, Duration timeout) {
+  public static final String BUCKET = "test-bucket";
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  record Result(int status, HttpHeaders headers, byte[] body) {
-    String getText() {
+  public record Result(int status, HttpHeaders headers, byte[] body) {
+    public String getText() {
       return new String(body, UTF_8);
     }
 
-    String getHeader(String name) {
+    public String getHeader(String name) {
       return headers.firstValue(name).orElse(null);
     }
 
-    List<String> findElements(String name) {
+    public List<String> findElements(String name) {
       return Pattern.compile("<%s>(.*?)</%s>".formatted(name, name))
           .matcher(getText())
           .results()
@@ -40,16 +40,16 @@ record S3TestClient(URI endpoint, Duration timeout) {
           .toList();
     }
 
-    String getErrorCode() {
+    public String getErrorCode() {
       return status + " " + String.join(",", findElements("Code"));
     }
   }
 
-  S3TestClient(URI endpoint) {
+  public S3TestClient(URI endpoint) {
     this(endpoint, Duration.ofSeconds(60));
   }
 
-  Result sendToPath(String method, String path, byte[] body, String... headers) {
+  public Result sendToPath(String method, String path, byte[] body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(endpoint + path))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
@@ -68,32 +68,32 @@ record S3TestClient(URI endpoint, Duration timeout) {
     }
   }
 
-  Result sendRequest(String method, String key, String body, String... headers) {
+  public Result sendRequest(String method, String key, String body, String... headers) {
     return sendToPath(method, "/" + BUCKET + "/" + key, body.getBytes(UTF_8), headers);
   }
 
-  Result getObject(String key, String... headers) {
+  public Result getObject(String key, String... headers) {
     return sendRequest("GET", key, "", headers);
   }
 
-  Result putObject(String key, String body, String... headers) {
+  public Result putObject(String key, String body, String... headers) {
     return sendRequest("PUT", key, body, headers);
   }
 
-  Result putBytes(String key, byte[] body, String... headers) {
+  public Result putBytes(String key, byte[] body, String... headers) {
     return sendToPath("PUT", "/" + BUCKET + "/" + key, body, headers);
   }
 
-  Result createObject(String key, String body) {
+  public Result createObject(String key, String body) {
     return putObject(key, body, "If-None-Match", "*");
   }
 
-  Result deleteObject(String key) {
+  public Result deleteObject(String key) {
     return sendRequest("DELETE", key, "");
   }
 
   /** Returns the keys and common prefixes of all pages of a version 2 listing. */
-  List<String> listAllPages(String query) {
+  public List<String> listAllPages(String query) {
     List<String> names = new ArrayList<>();
     for (String token = ""; token != null; ) {
       Result page = getObject("?list-type=2&" + query + "&continuation-token=" + token);
@@ -105,7 +105,7 @@ record S3TestClient(URI endpoint, Duration timeout) {
     return names;
   }
 
-  static byte[] createRandomBytes(int length) {
+  public static byte[] createRandomBytes(int length) {
     byte[] bytes = new byte[length];
     new Random(length).nextBytes(bytes);
     return bytes;

@@ -16,6 +16,7 @@ enum Operation {
   DELETE_OBJECTS(RequestKind.DELETE),
   GET_OBJECT(RequestKind.GET),
   HEAD_OBJECT(RequestKind.HEAD),
+  GET_OBJECT_TAGGING(RequestKind.GET),
   PUT_OBJECT(RequestKind.PUT),
   COPY_OBJECT(RequestKind.PUT),
   DELETE_OBJECT(RequestKind.DELETE),
@@ -55,6 +56,12 @@ enum Operation {
   }
 
   static Operation selectOperation(S3Request request) {
+    // The AWS CLI reads the tags of a large object before it copies it. No object has any.
+    if (request.hasParameter("tagging") && request.method().equals("GET")) {
+      return GET_OBJECT_TAGGING;
+    } else if (!request.headers().get("x-amz-tagging", "").isEmpty()) {
+      throw S3Error.NOT_IMPLEMENTED.createException("Object tags are unsupported");
+    }
     for (String parameter : request.parameters().keySet()) {
       if (!SUPPORTED_PARAMETERS.matcher(parameter).matches()) {
         throw S3Error.NOT_IMPLEMENTED.createException("Unsupported query parameter " + parameter);

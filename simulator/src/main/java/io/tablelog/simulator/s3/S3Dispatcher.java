@@ -47,6 +47,11 @@ final class S3Dispatcher {
       case DELETE_OBJECTS -> objects.deleteObjects(request, content.xml());
       case GET_OBJECT -> objects.getObject(request, true);
       case HEAD_OBJECT -> objects.getObject(request, false);
+      case GET_OBJECT_TAGGING ->
+          objects
+              .getObject(request, false)
+              .thenApply(
+                  unused -> new XmlWriter("Tagging").startElement("TagSet").createResponse(200));
       case PUT_OBJECT -> objects.putObject(request, requireNonNull(content.object()));
       case COPY_OBJECT -> objects.copyObject(request);
       case DELETE_OBJECT -> objects.deleteObject(request);
