@@ -3,6 +3,10 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.cleanup.Cleaner;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.LeaseTarget;
@@ -117,8 +121,7 @@ public final class AsyncCatalog {
         .thenApply(
             head -> {
               if (!head.getExists()) {
-                throw new TableNotFoundException(
-                    "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
+                throw createNotFoundException(name);
               }
               return createHandle(
                   createSession(
@@ -142,6 +145,22 @@ public final class AsyncCatalog {
 
   public CompletableFuture<Committed> dropTable(String name) {
     return loadTable(name).thenCompose(AsyncTable::drop);
+  }
+
+  /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
+  public CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
+    String name = engine.getName();
+    TableService service = createService(scheduler);
+    return Failures.guard(
+        () ->
+            readHead(service, name)
+                .thenCompose(
+                    head -> {
+                      if (head.getVersion() == 0) {
+                        throw createNotFoundException(name);
+                      }
+                      return Cleaner.runPass(engine, service, name, scheduler, options);
+                    }));
   }
 
   /** Releases all leases except durable ones. The future never fails. */
@@ -192,6 +211,11 @@ public final class AsyncCatalog {
   private static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
     return Failures.guard(
         () -> service.read(ReadRequest.newBuilder().setTable(TableNames.validate(name)).build()));
+  }
+
+  private TableNotFoundException createNotFoundException(String name) {
+    return new TableNotFoundException(
+        "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
   }
 
   private TableService createService(Scheduler handleScheduler) {

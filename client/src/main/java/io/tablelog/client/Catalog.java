@@ -1,5 +1,8 @@
 package io.tablelog.client;
 
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
@@ -42,7 +45,7 @@ public final class Catalog implements AutoCloseable {
    * @throws TableExistsException if the name is in use
    */
   public Table createTable(String name, TableDefinition definition) {
-    return new Table(Blocking.awaitCommit(catalog.createTable(name, definition)), engines);
+    return new Table(Blocking.awaitCommit(catalog.createTable(name, definition)), this);
   }
 
   /**
@@ -51,12 +54,12 @@ public final class Catalog implements AutoCloseable {
    * @throws TableNotFoundException if there is no such table
    */
   public Table loadTable(String name) {
-    return new Table(Blocking.await(catalog.loadTable(name)), engines);
+    return new Table(Blocking.await(catalog.loadTable(name)), this);
   }
 
   /** Loads a handle whose renewals and retries are timed by {@code scheduler}. */
   public Table loadTable(String name, Scheduler scheduler) {
-    return new Table(Blocking.await(catalog.loadTable(name, scheduler)), engines);
+    return new Table(Blocking.await(catalog.loadTable(name, scheduler)), this);
   }
 
   /** Returns the sorted names of the tables that the caller may read. */
@@ -73,6 +76,16 @@ public final class Catalog implements AutoCloseable {
     return Blocking.awaitCommit(catalog.dropTable(name));
   }
 
+  /**
+   * Runs one cleanup pass in this process, also on a dropped table. It is safe beside any other
+   * operation. Servers run passes by themselves.
+   *
+   * @throws TableNotFoundException if the table was never created
+   */
+  public CleanupResult cleanupTable(String name, CleanupOptions options) {
+    return Blocking.await(catalog.cleanupTable(getEngine(name), options));
+  }
+
   /** Returns the store whose keys are relative to the warehouse. */
   public ObjectStore getObjectStore() {
     return catalog.getObjectStore();
@@ -86,5 +99,9 @@ public final class Catalog implements AutoCloseable {
       engines.close();
       closeResources.run();
     }
+  }
+
+  TableEngine getEngine(String name) {
+    return engines.getPool().getEngine(name);
   }
 }

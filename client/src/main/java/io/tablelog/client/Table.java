@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.Verification;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
@@ -24,11 +26,11 @@ import java.util.function.LongFunction;
  */
 public final class Table {
   private final AsyncTable table;
-  private final LocalEngines engines;
+  private final Catalog catalog;
 
-  Table(AsyncTable table, LocalEngines engines) {
+  Table(AsyncTable table, Catalog catalog) {
     this.table = table;
-    this.engines = engines;
+    this.catalog = catalog;
   }
 
   /** Returns the non-blocking view of this handle. */
@@ -212,12 +214,17 @@ public final class Table {
    * @return false if another writer published one first
    */
   public boolean checkpoint() {
-    return Blocking.await(engines.getPool().getEngine(getName()).writeCheckpoint());
+    return Blocking.await(catalog.getEngine(getName()).writeCheckpoint());
+  }
+
+  /** Runs one cleanup pass, as {@link Catalog#cleanupTable} does. */
+  public CleanupResult cleanup(CleanupOptions options) {
+    return catalog.cleanupTable(getName(), options);
   }
 
   /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
   public Verification verify() {
-    return Blocking.await(engines.getPool().getEngine(getName()).verify());
+    return Blocking.await(catalog.getEngine(getName()).verify());
   }
 
   private static <T> Iterable<T> iterateVersions(

@@ -1,7 +1,5 @@
 package io.tablelog.server;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.net.HostAndPort;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
@@ -48,6 +46,7 @@ public final class TableServer implements AutoCloseable {
   private final ServerMetrics metrics = new ServerMetrics(scheduler);
   private final ServerSettings settings;
   private final Deque<Runnable> closeSteps;
+  private final int port;
   private final String address;
   private final EnginePool pool;
   private final RequestGate gate;
@@ -76,7 +75,8 @@ public final class TableServer implements AutoCloseable {
             settings.limits(),
             metrics);
     closeSteps.push(() -> rpc.close(Duration.ZERO));
-    address = settings.resolveAddress(rpc.getPort());
+    port = rpc.getPort();
+    address = settings.resolveAddress(port);
     pool =
         new EnginePool(
             store,
@@ -128,6 +128,11 @@ public final class TableServer implements AutoCloseable {
   /** Returns the {@code HOST:PORT} that clients list. */
   public String getAddress() {
     return address;
+  }
+
+  /** Returns the gRPC port that is bound, which a proxy may hide from clients. */
+  public int getPort() {
+    return port;
   }
 
   /** Returns the root of the HTTP listener, without a trailing slash. */
@@ -190,14 +195,7 @@ public final class TableServer implements AutoCloseable {
     }
     CleanupSchedule schedule = settings.cleanup().get();
     CleanupScheduler cleanup =
-        new CleanupScheduler(
-            pool,
-            scheduler,
-            address,
-            getMembers(),
-            schedule.interval(),
-            (engine, fullSweep) -> completedFuture(0L),
-            metrics);
+        new CleanupScheduler(pool, scheduler, address, getMembers(), schedule, metrics);
     closeSteps.push(cleanup::close);
     return cleanup::computeLagSeconds;
   }

@@ -3,6 +3,9 @@ package io.tablelog.server.maintenance;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import io.tablelog.core.cleanup.Cleaner;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.routing.ServerRanking;
@@ -31,17 +34,11 @@ import org.slf4j.LoggerFactory;
 public final class CleanupScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CleanupScheduler.class);
   private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ACTIVE_COMMITTER_PERIOD = Duration.ofMinutes(1);
   private static final int IDLE_TIME_PER_DELAY = 4;
   private static final int MAX_RUNNING_COUNT = 16;
   private static final int HOURS_PER_DAY = 24;
   private static final int HOURS_PER_WEEK = 7 * HOURS_PER_DAY;
-
-  /** Runs one pass. */
-  @FunctionalInterface
-  public interface Pass {
-    /** Yields the number of objects deleted. */
-    CompletableFuture<Long> runPass(TableEngine engine, boolean fullSweep);
-  }
 
   private static final class TrackedTable {
     long version = -1;
@@ -64,7 +61,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final String address;
   private final List<String> members;
   private final Duration interval;
-  private final Pass pass;
+  private final CleanupOptions options;
   private final ServerMetrics metrics;
   private final Map<String, TrackedTable> tables = new HashMap<>();
   private final PeriodicTask task;
@@ -77,15 +74,14 @@ public final class CleanupScheduler implements AutoCloseable {
       Scheduler scheduler,
       String address,
       List<String> members,
-      Duration interval,
-      Pass pass,
+      CleanupSchedule schedule,
       ServerMetrics metrics) {
     this.pool = pool;
     this.scheduler = scheduler;
     this.address = address;
     this.members = members;
-    this.interval = interval;
-    this.pass = pass;
+    this.interval = schedule.interval();
+    this.options = CleanupOptions.DEFAULT.withRetention(schedule.retention());
     this.metrics = metrics;
     this.listedHour = getEpochHour();
     this.task =
@@ -160,7 +156,8 @@ public final class CleanupScheduler implements AutoCloseable {
       long tableHour = hour + name.hashCode();
       if (tableHour % HOURS_PER_DAY == 0
           && TableNames.isValid(name)
-          && ServerRanking.rankServers(name, members).get(0).equals(address)) {
+          && (tables.containsKey(name)
+              || ServerRanking.rankServers(name, members).get(0).equals(address))) {
         TrackedTable table =
             tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
         table.requested = true;
@@ -188,15 +185,10 @@ public final class CleanupScheduler implements AutoCloseable {
     runningCount++;
     TableEngine engine = pool.getEngine(name);
     Futures.observe(
-        // A directory of the warehouse need not be a table.
         engine
             .confirmHead()
             .thenComposeAsync(
-                state ->
-                    state.getSequence() == 0
-                        ? completedFuture(0L)
-                        : pass.runPass(engine, fullSweep),
-                scheduler.getBackgroundExecutor()),
+                state -> cleanTable(engine, state, fullSweep), scheduler.getBackgroundExecutor()),
         deletedCount -> {
           LOG.atDebug()
               .addKeyValue("table", name)
@@ -213,6 +205,23 @@ public final class CleanupScheduler implements AutoCloseable {
           metrics.recordCleanup(false, 0);
           finishPass(name, table, false);
         });
+  }
+
+  /** Yields the number of objects deleted. */
+  private CompletableFuture<Long> cleanTable(
+      TableEngine engine, TableState state, boolean fullSweep) {
+    String writer = state.position().writerAddress();
+    boolean hasOtherCommitter =
+        !writer.equals(address)
+            && members.contains(writer)
+            && scheduler.getWallTime().toEpochMilli() - state.position().timestampMs()
+                < ACTIVE_COMMITTER_PERIOD.toMillis();
+    // A directory need not be a table, and an active committer cleans its table itself.
+    return state.getSequence() == 0 || hasOtherCommitter
+        ? completedFuture(0L)
+        : Cleaner.runPass(
+                engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
+            .thenApply(CleanupResult::countDeletedObjects);
   }
 
   private synchronized void finishPass(String name, TrackedTable table, boolean succeeded) {

@@ -1,0 +1,195 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.PermissionDeniedException;
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.protocol.ConnectionSecurity;
+import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.server.access.AccessPolicy;
+import io.tablelog.server.access.TlsFiles;
+import io.tablelog.server.access.TokenFile;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import okhttp3.tls.HandshakeCertificates;
+import okhttp3.tls.HeldCertificate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest extends ServerFixture {
+  private final HeldCertificate certificate =
+      new HeldCertificate.Builder().addSubjectAlternativeName("127.0.0.1").rsa2048().build();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder()
+          .sslContext(
+              new HandshakeCertificates.Builder()
+                  .addTrustedCertificate(certificate.certificate())
+                  .build()
+                  .sslContext())
+          .build();
+  @TempDir private Path directory;
+  private TlsFiles tls;
+  private TableServer server;
+
+  @BeforeEach
+  void startSecureServer() throws IOException {
+    tls =
+        new TlsFiles(
+            Files.writeString(directory.resolve("chain.pem"), certificate.certificatePem()),
+            Files.writeString(directory.resolve("key.pem"), certificate.privateKeyPkcs8Pem()));
+    Path tokens =
+        writeTokens(
+            formatGrant("admin", "*", "admin"),
+            formatGrant("stream", TABLE, "write"),
+            formatGrant("dashboard", TABLE, "read"));
+    server = startServer(configureServer().setTls(tls).setTokenFile(tokens));
+    Catalog admin = openAs("admin");
+    admin.createTable(TABLE, DEFINITION);
+    admin.createTable("salaries", DEFINITION);
+  }
+
+  @Test
+  void enforcesEachRightAndRecordsThePrincipal() {
+    Table written = openAs("stream").loadTable(TABLE);
+    appendBatch(written, "writer", 1);
+    assertThatThrownBy(() -> written.alter(SchemaChange.renameColumn("id", "key")))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> written.restore(1)).isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> openAs("stream").dropTable(TABLE))
+        .isInstanceOf(PermissionDeniedException.class);
+
+    Catalog dashboard = openAs("dashboard");
+    assertThat(dashboard.listTables()).containsExactly(TABLE);
+    assertThat(dashboard.loadTable(TABLE).readHistory(0, 2))
+        .extracting(HistoryEntry::principal)
+        .containsExactly("admin", "stream");
+    assertThatThrownBy(() -> dashboard.loadTable(TABLE).beginAppend())
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> dashboard.loadTable("salaries"))
+        .isInstanceOf(PermissionDeniedException.class);
+  }
+
+  @Test
+  void doesNotFallBackToDirectModeAfterADenial() {
+    Catalog unknown =
+        closeLater(
+            configureClient(server.getAddress())
+                .setTrustedCertificates(tls.certificateChain())
+                .setToken("wrong-secret")
+                .setDirectFallback(true)
+                .setSilenceTimeout(Duration.ofMinutes(1))
+                .build());
+    assertThatThrownBy(() -> unknown.loadTable(TABLE))
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageNotContaining("wrong-secret");
+  }
+
+  @Test
+  void servesNeitherPlainTextNorAClientThatDistrustsIt() {
+    assertThatThrownBy(connect(server).ping()::join).hasCauseInstanceOf(ServiceException.class);
+    GrpcConnection distrustful =
+        closeLater(
+            new GrpcConnection(
+                server.getAddress(),
+                new ConnectionSecurity(
+                    Optional.of("admin-secret"), Optional.of(true), Optional.empty()),
+                Runnable::run));
+    assertThatThrownBy(distrustful.ping()::join).hasMessageContaining("certification path");
+  }
+
+  @Test
+  void showsOnlyReadableTablesOverHttp() {
+    for (String path : List.of("/metrics", "/status.json")) {
+      assertThat(fetchAs(path, "Bearer wrong-secret").statusCode()).isEqualTo(401);
+      assertThat(fetchAs(path, "Basic !").statusCode()).isEqualTo(401);
+      assertThat(fetchAs(path, "Bearer dashboard-secret").body())
+          .contains(TABLE)
+          .doesNotContain("salaries");
+      assertThat(
+              fetchAs(
+                      path,
+                      "Basic "
+                          + Base64.getEncoder()
+                              .encodeToString("any:admin-secret".getBytes(StandardCharsets.UTF_8)))
+                  .body())
+          .contains("salaries");
+    }
+    assertThat(fetchAs("/", "none").statusCode()).isEqualTo(401);
+    assertThat(fetchAs("/readyz", "none").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void revokesATokenWithoutARestart() throws Exception {
+    Table table = openAs("dashboard").loadTable(TABLE);
+    writeTokens(formatGrant("admin", "*", "admin"));
+    waitUntil(() -> fetchAs("/metrics", "Bearer dashboard-secret").statusCode() == 401);
+    assertThatThrownBy(table::getSnapshot).isInstanceOf(PermissionDeniedException.class);
+  }
+
+  @Test
+  void keepsTheTokensAndQuotesNothingWhenTheFileIsMalformed() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("other.json"), "[" + formatGrant("admin", "*", "admin") + "]");
+    TokenFile tokens = new TokenFile(file);
+    Files.writeString(file, "[pasted_secret]");
+    tokens.reloadPolicy();
+    assertThat(tokens.getPolicy().authenticate("admin-secret")).isPresent();
+    assertThatThrownBy(() -> new TokenFile(file))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasNoCause()
+        .hasMessageNotContaining("pasted_secret");
+  }
+
+  @Test
+  void requiresTlsAndTokensBeyondLoopback() {
+    assertThatThrownBy(configureServer().setBindAddress("0.0.0.0").setTls(tls)::build)
+        .hasMessageContaining("requires TLS and tokens");
+    assertThatThrownBy(configureServer().setBindAddress("0.0.0.0").setTokenFile(directory)::build)
+        .hasMessageContaining("requires TLS and tokens");
+    assertThat(configureServer().setBindAddress("0.0.0.0").setAllowsInsecure(true).build().tls())
+        .isEmpty();
+  }
+
+  @CanIgnoreReturnValue
+  private Path writeTokens(String... grants) throws IOException {
+    return Files.writeString(
+        directory.resolve("tokens.json"), "[" + String.join(",", grants) + "]");
+  }
+
+  private static String formatGrant(String principal, String table, String right) {
+    return "{\"principal\": \"%s\", \"token_sha256\": \"%s\", \"rights\": {\"%s\": \"%s\"}}"
+        .formatted(principal, AccessPolicy.hashToken(principal + "-secret"), table, right);
+  }
+
+  private Catalog openAs(String principal) {
+    return closeLater(
+        configureClient(server.getAddress())
+            .setTrustedCertificates(tls.certificateChain())
+            .setToken(principal + "-secret")
+            .build());
+  }
+
+  private HttpResponse<String> fetchAs(String path, String authorization) {
+    return sendRequest(
+        httpClient,
+        HttpRequest.newBuilder(server.getHttpUri().resolve(path))
+            .header("Authorization", authorization));
+  }
+}

@@ -1,0 +1,87 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Renders the page in the Chromium on PATH, and is skipped without one. */
+class StatusPageTest extends ServerFixture {
+  @TempDir private Path directory;
+
+  @Test
+  void showsTablesConflictsAndLeasesAsText() throws Exception {
+    Optional<Path> browser =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .flatMap(
+                entry -> Stream.of("chromium", "google-chrome").map(name -> Path.of(entry, name)))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(browser.isPresent(), "Chromium is not on PATH");
+    TableServer server = startServer(configureServer());
+    Table table =
+        closeLater(configureClient(server.getAddress()).setOwner("<b>owner</b>").build())
+            .createTable(TABLE, DEFINITION);
+    try (Transaction merge = table.beginTransaction()) {
+      merge.recordRead(Predicates.equal("tag", "a"));
+      appendBatch(table, "stream", 1);
+      assertThatThrownBy(() -> merge.commit(BatchId.of("<i>merge</i>", 1)))
+          .isInstanceOf(CommitConflictException.class);
+    }
+    assertThat(renderPage(browser.get(), server.getHttpUri()))
+        .contains(
+            ">tags</td>",
+            ">conflict</td>",
+            "&lt;b&gt;owner&lt;/b&gt;",
+            "&lt;i&gt;merge&lt;/i&gt;",
+            "Members: " + server.getAddress())
+        .doesNotContain("<b>", "<i>", "out of date");
+  }
+
+  private String renderPage(Path browser, URI uri) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                browser.toString(),
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + directory.resolve("profile"),
+                "--virtual-time-budget=1000",
+                "--dump-dom",
+                uri.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      // Chromium does not start as root with its sandbox.
+      command.add("--no-sandbox");
+    }
+    Path page = directory.resolve("page.html");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectOutput(page.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    closeLater(process::destroyForcibly);
+    assertThat(process.waitFor()).isZero();
+    return Files.readString(page);
+  }
+}

@@ -1,0 +1,204 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.Transaction;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.protocol.Wire;
+import io.tablelog.server.maintenance.CleanupSchedule;
+import io.tablelog.server.request.ServerLimits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TableServerTest extends ServerFixture {
+  @Test
+  void warmsUpWithoutWritingToTheWarehouse() throws IOException {
+    TableServer server = startServer(configureServer().setWarmsUp(true));
+    assertThat(fetchPath(server, "/readyz").statusCode()).isEqualTo(200);
+    assertThat(store.list("", "").join().objects()).isEmpty();
+    assertThat(fetchPath(server, "/status.json").body()).contains("\"tables\":[]");
+  }
+
+  @Test
+  void cleansByItself() throws Exception {
+    TableServer server =
+        startServer(
+            configureServer()
+                .setCleanup(
+                    Optional.of(new CleanupSchedule(Duration.ofMillis(100), Duration.ZERO))));
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    DataFile removed;
+    try (Transaction insert = table.beginTransaction()) {
+      removed = writeFile(table, insert);
+      insert.commitWithoutBatchId();
+    }
+    try (Transaction replace = table.beginTransaction()) {
+      replace.removeFiles(replace.scanFiles(Predicates.alwaysTrue()));
+      writeFile(table, replace);
+      replace.commitWithoutBatchId();
+    }
+    waitUntil(() -> table.getObjectStore().head(removed.getPath()).join().isEmpty());
+    assertThat(table.verify().problems()).isEmpty();
+    assertThatThrownBy(() -> table.getSnapshotAt(2))
+        .isInstanceOf(VersionUnavailableException.class);
+  }
+
+  @Test
+  void exportsMetricsOnlyForTablesThatExist() throws IOException {
+    TableServer server = startServer(configureServer());
+    Catalog catalog = openClient(server);
+    Table table = catalog.createTable(TABLE, DEFINITION);
+    appendBatch(table, "writer", 1);
+    appendBatch(table, "writer", 1);
+    assertThatThrownBy(() -> catalog.loadTable("missing"))
+        .isInstanceOf(TableNotFoundException.class);
+    assertThat(fetchPath(server, "/metrics").body())
+        .contains(
+            "tablelog_commits_total{outcome=\"committed\",table=\"tags\"} 2.0",
+            "tablelog_commits_total{outcome=\"duplicate\",table=\"tags\"} 1.0",
+            "tablelog_open_leases{table=\"tags\"} 1.0",
+            "tablelog_request_duration_seconds_count{method=\"commit\"}",
+            "jvm_memory_used_bytes")
+        .doesNotContain("missing");
+  }
+
+  @Test
+  void refusesKeysOutsideTheTable() throws IOException {
+    TableServer server = startServer(configureServer());
+    openClient(server).createTable(TABLE, DEFINITION);
+    GrpcConnection connection = connect(server);
+    assertFails(
+        connection.read(ReadRequest.newBuilder().setTable("tags/../other").build()),
+        ServiceException.Code.INVALID_REQUEST);
+    CommitRequest.Builder request = CommitRequest.newBuilder().setTable(TABLE).setReadVersion(1);
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .setBatch(BatchKey.newBuilder().setIncarnation(1).setWriterId("writer"))
+        .getDataBuilder()
+        .getRemovedBuilder()
+        .setFileCount(1)
+        .addPartsBuilder()
+        .setKey("../other/log_hint");
+    assertFails(connection.commit(request.build()), ServiceException.Code.INVALID_REQUEST);
+    assertFails(connection.checkConflicts(request.build()), ServiceException.Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void refusesADeepPredicateAndAnOversizedRequest() throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    Predicate nested = Predicates.equal("id", 0);
+    for (int depth = 1; depth <= 100; depth++) {
+      nested =
+          depth % 2 == 0
+              ? Predicates.and(nested, Predicates.equal("id", depth))
+              : Predicates.or(nested, Predicates.equal("tag", "a"));
+    }
+    Predicate deep = nested;
+    assertThatThrownBy(() -> table.planScan(deep)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(
+            () -> table.planScan(Predicates.equal("tag", "x".repeat(Wire.MAX_REQUEST_BYTE_COUNT))))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(
+            table
+                .planScan(Predicates.in("id", LongStream.range(0, 200_000).boxed().toList()))
+                .files())
+        .isEmpty();
+  }
+
+  @Test
+  void refusesRequestsBeyondTheRateWhileRetryingClientsSucceed() throws IOException {
+    TableServer server =
+        startServer(configureServer().setLimits(new ServerLimits(1000, 1 << 20, 5)));
+    GrpcConnection connection = connect(server);
+    List<CompletableFuture<ReadResponse>> reads =
+        Stream.generate(() -> connection.read(ReadRequest.newBuilder().setTable(TABLE).build()))
+            .limit(900)
+            .toList();
+    assertFails(Futures.collect(reads), ServiceException.Code.OVERLOADED);
+    assertThat(
+            appendBatch(openClient(server).createTable(TABLE, DEFINITION), "writer", 1).version())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void refusesLargeRequestsBeyondTheBufferLimitAndFreesTheirMemory() throws Exception {
+    TableServer server =
+        startServer(configureServer().setLimits(new ServerLimits(1000, 1 << 20, 100_000)));
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    GrpcConnection connection = connect(server);
+    ReadRequest large =
+        ReadRequest.newBuilder()
+            .setTable(TABLE)
+            .setPredicate(
+                Predicates.equal("tag", "x".repeat(2 << 20)).bind(DEFINITION.getSchema()).toProto())
+            .build();
+    List<CompletableFuture<ReadResponse>> reads =
+        Stream.generate(() -> connection.read(large)).limit(32).toList();
+    appendBatch(table, "writer", 1);
+    assertFails(Futures.collect(reads), ServiceException.Code.OVERLOADED);
+    waitUntil(() -> fetchPath(server, "/metrics").body().contains("tablelog_buffered_bytes 0.0"));
+    assertThat(connection.read(large).join().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesOtherHttpRequests() throws IOException {
+    TableServer server = startServer(configureServer());
+    assertThat(fetchPath(server, "/other").statusCode()).isEqualTo(404);
+    HttpRequest.Builder post =
+        HttpRequest.newBuilder(server.getHttpUri().resolve("/metrics"))
+            .POST(HttpRequest.BodyPublishers.noBody());
+    assertThat(sendRequest(HttpClient.newHttpClient(), post).statusCode()).isEqualTo(405);
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), server.getHttpUri().getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /status.json HTTP/1.1\r\nHost: other.invalid\r\nConnection: close\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .startsWith("HTTP/1.1 403");
+    }
+  }
+
+  @Test
+  void refusesToStartOutsideItsMemberList() {
+    assertThatThrownBy(() -> startServer(configureServer().setMembers(List.of("127.0.0.1:1"))))
+        .hasMessageContaining("not among the members");
+  }
+
+  private static void assertFails(CompletableFuture<?> call, ServiceException.Code expectedCode) {
+    assertThatThrownBy(call::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure ->
+                assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(expectedCode));
+  }
+}
