@@ -30,10 +30,10 @@ inline commit(own_kind, lease, argument) {
 
   /* Through the server. */
   :: d_step {
-      reservation_sequence != 0 && used_slot_count < 2
+      (reservation_sequence != 0 && used_slot_count < 2
           && DECIDE(state[reservation_sequence], own_kind, lease, argument) == ACCEPTED
           && (used_slot_count == 0 || BUG == IGNORES_RECORD_IN_FLIGHT
-              || DECIDE(SCRATCH, own_kind, lease, argument) == ACCEPTED) ->
+              || DECIDE(SCRATCH, own_kind, lease, argument) == ACCEPTED)) ->
       used_slot_count++;
       slot = reservation_sequence + used_slot_count;
       apply_record(state[reservation_sequence], SCRATCH, own_kind, lease, argument)
