@@ -13,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An interval tree over one column's bounds in one part, of about 8 bytes per file. Files are
- * ordered by lower bound in groups of four, and a tree holds the highest upper bound below each
- * node. Bounds are rounded to 64 bits, so a search returns a superset of the matching files.
+ * ordered by lower bound in groups, and a tree holds the highest upper bound below each node.
+ * Bounds are rounded, so a search returns a superset of the matching files.
  */
 final class BoundsIndex implements Cacheable {
-  private static final int GROUP_SIZE = 4;
+  private static final int GROUP_SIZE = 8;
   private static final int FAN_OUT = 16;
 
   // All bounds start with this prefix, so rounding keeps the 8 bytes that follow it.
   private final byte[] commonPrefix;
   private final int[] fileIndexes;
   private final long[] groupLowerBounds;
+  // Each file's lower and upper bound, scaled to its group's range. They avoid the cache misses of
+  // reading files that share a group with a match.
+  private final byte[] scaledBounds;
   // Level 0 has one value per group.
   private final List<long[]> upperBoundLevels = new ArrayList<>();
 
@@ -60,6 +63,11 @@ final class BoundsIndex implements Cacheable {
     Arrays.setAll(groupLowerBounds, group -> sortKeys[group * GROUP_SIZE] & ~indexMask);
     long[] level = computeMaxima(upperBounds, GROUP_SIZE);
     upperBoundLevels.add(level);
+    scaledBounds = new byte[2 * count];
+    for (int rank = 0; rank < count; rank++) {
+      scaledBounds[2 * rank] = (byte) scaleBound(sortKeys[rank] & ~indexMask, rank / GROUP_SIZE);
+      scaledBounds[2 * rank + 1] = (byte) scaleBound(upperBounds[rank], rank / GROUP_SIZE);
+    }
     while (level.length > FAN_OUT) {
       level = computeMaxima(level, FAN_OUT);
       upperBoundLevels.add(level);
@@ -75,7 +83,7 @@ final class BoundsIndex implements Cacheable {
       int groupCount =
           Search.findFirst(0, groupLowerBounds.length, group -> groupLowerBounds[group] > upper);
       if (groupCount > 0) {
-        collectCandidates(upperBoundLevels.size() - 1, 0, groupCount - 1, lower, candidates);
+        collectCandidates(upperBoundLevels.size() - 1, 0, groupCount - 1, lower, upper, candidates);
       }
     }
     return candidates;
@@ -84,13 +92,14 @@ final class BoundsIndex implements Cacheable {
   @Override
   public long getMemoryByteCount() {
     long valueCount = upperBoundLevels.stream().mapToLong(level -> level.length).sum();
-    return commonPrefix.length
+    return (long) commonPrefix.length
+        + scaledBounds.length
         + (long) Integer.BYTES * fileIndexes.length
         + Long.BYTES * (groupLowerBounds.length + valueCount);
   }
 
   private void collectCandidates(
-      int level, int firstNode, int lastGroup, long lower, BitSet candidates) {
+      int level, int firstNode, int lastGroup, long lower, long upper, BitSet candidates) {
     long[] upperBounds = upperBoundLevels.get(level);
     int lastNode = lastGroup >> (level * Integer.numberOfTrailingZeros(FAN_OUT));
     for (int node = firstNode; node <= Math.min(firstNode + FAN_OUT - 1, lastNode); node++) {
@@ -98,14 +107,29 @@ final class BoundsIndex implements Cacheable {
         continue;
       }
       if (level > 0) {
-        collectCandidates(level - 1, node * FAN_OUT, lastGroup, lower, candidates);
+        collectCandidates(level - 1, node * FAN_OUT, lastGroup, lower, upper, candidates);
       } else {
-        int end = Math.min((node + 1) * GROUP_SIZE, fileIndexes.length);
-        for (int rank = node * GROUP_SIZE; rank < end; rank++) {
-          candidates.set(fileIndexes[rank]);
-        }
+        collectGroup(node, scaleBound(lower, node), scaleBound(upper, node), candidates);
       }
     }
+  }
+
+  private void collectGroup(int group, int scaledLower, int scaledUpper, BitSet candidates) {
+    int end = Math.min((group + 1) * GROUP_SIZE, fileIndexes.length);
+    for (int rank = group * GROUP_SIZE; rank < end; rank++) {
+      if (Byte.toUnsignedInt(scaledBounds[2 * rank]) <= scaledUpper
+          && Byte.toUnsignedInt(scaledBounds[2 * rank + 1]) >= scaledLower) {
+        candidates.set(fileIndexes[rank]);
+      }
+    }
+  }
+
+  /** Maps a rounded bound to 0 to 255 within a group's range, preserving the order. */
+  private int scaleBound(long bound, int group) {
+    long lowest = groupLowerBounds[group];
+    long highest = upperBoundLevels.get(0)[group];
+    int shift = Math.max(0, Long.SIZE - Byte.SIZE - Long.numberOfLeadingZeros(highest - lowest));
+    return (int) ((Math.min(Math.max(bound, lowest), highest) - lowest) >>> shift);
   }
 
   /** Maps a value to a signed number, preserving the order but not the strict order. */

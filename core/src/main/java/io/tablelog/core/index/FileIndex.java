@@ -13,7 +13,6 @@ import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -151,8 +150,6 @@ public final class FileIndex {
         version);
     // Eviction is one checkpoint late, so that scans of recent versions stay warm.
     store.evictCached(base.supersededParts());
-    List<StoredPart> parts = new ArrayList<>();
-    manifest.getPartsList().forEach(part -> parts.add(new StoredPart(part, false)));
     Tail tail = sources.tail().dropThrough(version);
     Set<String> keptKeys = new HashSet<>(listPartKeys(manifest));
     tail.getStagedParts().getParts().forEach(part -> keptKeys.add(part.getReference().getKey()));
@@ -162,11 +159,13 @@ public final class FileIndex {
             .filter(part -> !keptKeys.contains(part.getKey()))
             .toList();
     List<Integer> fieldIds =
-        parts.isEmpty() ? sources.partitionFieldIds() : findPartitionFieldIds(manifest.getParts(0));
+        manifest.getPartsCount() == 0
+            ? sources.partitionFieldIds()
+            : findPartitionFieldIds(manifest.getParts(0));
     return new FileIndex(
         store,
         new Base(version, manifest.getMergeCredit(), superseded),
-        new Sources(new PartSet(parts), tail, fieldIds),
+        new Sources(PartSet.fromManifest(manifest), tail, fieldIds),
         Math.max(lastVersion, version));
   }
 

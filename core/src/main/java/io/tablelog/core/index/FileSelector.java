@@ -15,14 +15,10 @@ import org.jspecify.annotations.Nullable;
  * BoundPredicate#mayMatch}, so an addition and its removal are always selected together.
  */
 final class FileSelector {
-  private static final int MAX_INDEXED_RANGE_COUNT = 256;
+  private static final int MAX_UNINDEXED_FILE_COUNT = 256;
 
-  /** The ranges of a statistics column that a {@link BoundsIndex} can search. */
-  private record BoundsQuery(int fieldId, boolean isFloatingPoint, List<ValueRange> ranges) {
-    boolean isTwoSided() {
-      return ranges.stream().allMatch(range -> range.lower() != null && range.upper() != null);
-    }
-  }
+  /** The file indexes in {@code [from, to)}. */
+  private record Span(int from, int to) {}
 
   private final BoundPredicate predicate;
   private final PartStore store;
@@ -35,7 +31,7 @@ final class FileSelector {
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
     fieldIds.removeAll(partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
-    boundsQuery = chooseBoundsQuery(predicate, fieldIds);
+    boundsQuery = BoundsQuery.chooseQuery(predicate, fieldIds);
   }
 
   /** Returns the added and the removed files of {@code source} in {@code ranges} that may match. */
@@ -55,7 +51,12 @@ final class FileSelector {
 
   private CompletableFuture<List<FileList>> selectSide(
       Source source, SortedFiles files, boolean isRemoval, List<KeyRange> ranges) {
-    List<Span> spans = findSpans(files, ranges);
+    boolean isWholeSource =
+        source instanceof StoredPart part
+            && ranges.size() == 1
+            && ranges.get(0).contains(part.getRange());
+    List<Span> spans =
+        isWholeSource ? List.of(new Span(0, files.size())) : findSpans(files, ranges);
     int fileCount = 0;
     for (Span span : spans) {
       fileCount += span.to() - span.from();
@@ -65,22 +66,12 @@ final class FileSelector {
     }
     BoundsQuery query = boundsQuery;
     if (query != null && source instanceof StoredPart part) {
-      PartStore.Variant<BoundsIndex> variant =
-          nameBoundsIndex(query, isRemoval != part.isNegated());
-      // Building costs a few evaluations per file, which a narrow scan would not recover.
+      // Building an index costs a few evaluations per file, which a narrow scan would not recover.
       if (fileCount >= files.size() / 8
-          || (fileCount > 256 && store.findCached(part.getReference(), variant) != null)) {
-        return store
-            .derive(
-                part.getReference(),
-                variant,
-                () ->
-                    Work.computeValue(
-                        store,
-                        files.size() > Work.MAX_INLINE_FILE_COUNT,
-                        () -> new BoundsIndex(files, query.fieldId(), query.isFloatingPoint())))
-            .thenCompose(
-                index -> filterCandidates(files, spans, index.findCandidates(query.ranges())));
+          || (fileCount > MAX_UNINDEXED_FILE_COUNT && query.isIndexed(part, isRemoval, store))) {
+        return query
+            .findCandidates(part, isRemoval, files, store)
+            .thenCompose(candidates -> filterCandidates(files, spans, candidates));
       }
     }
     if (readsStatistics) {
@@ -91,9 +82,6 @@ final class FileSelector {
     return Work.computeValue(
         store, fileCount > 4 * Work.MAX_INLINE_FILE_COUNT, () -> filterPartitions(files, spans));
   }
-
-  /** The file indexes in {@code [from, to)}. */
-  private record Span(int from, int to) {}
 
   private static List<Span> findSpans(SortedFiles files, List<KeyRange> ranges) {
     List<Span> spans = new ArrayList<>(1);
@@ -153,30 +141,6 @@ final class FileSelector {
           }
           return slices.finishSlices();
         });
-  }
-
-  private static PartStore.Variant<BoundsIndex> nameBoundsIndex(
-      BoundsQuery query, boolean isRemoval) {
-    return new PartStore.Variant<>(
-        (isRemoval ? "removed-" : "added-")
-            + (query.isFloatingPoint() ? "float-" : "")
-            + query.fieldId(),
-        BoundsIndex.class);
-  }
-
-  private static @Nullable BoundsQuery chooseBoundsQuery(
-      BoundPredicate predicate, List<Integer> fieldIds) {
-    BoundsQuery best = null;
-    for (int fieldId : fieldIds) {
-      List<ValueRange> ranges = ValueRange.extractRanges(predicate, fieldId);
-      if (ranges.size() <= MAX_INDEXED_RANGE_COUNT && !ranges.contains(ValueRange.ALL)) {
-        best = new BoundsQuery(fieldId, ValueRange.isFloatingPoint(predicate, fieldId), ranges);
-        if (best.isTwoSided()) {
-          break;
-        }
-      }
-    }
-    return best;
   }
 
   /** Joins adjacent index ranges into slices. */

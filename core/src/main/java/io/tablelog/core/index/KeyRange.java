@@ -27,6 +27,10 @@ record KeyRange(byte[] start, byte[] end) {
     return isBefore(start, other.end) && isBefore(other.start, end);
   }
 
+  boolean contains(KeyRange other) {
+    return !isBefore(other.start, start) && !isBefore(end, other.end);
+  }
+
   KeyRange intersect(KeyRange other) {
     return new KeyRange(
         isBefore(start, other.start) ? other.start : start,

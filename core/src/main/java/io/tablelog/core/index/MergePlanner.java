@@ -22,9 +22,8 @@ final class MergePlanner {
 
   private static final int FAN_IN = 4;
   private static final int CREDIT_PER_TAIL_BYTE = 4;
-  private static final int WINDOW_PART_COUNT = 8;
-  // A window is merged when removals are at least this share of its bytes.
-  private static final double MIN_REMOVAL_RATIO = 1.0 / 8;
+  private static final int MAX_REMOVAL_JOB_COUNT = 4;
+  private static final int MIN_JOB_PART_COUNT = 8;
 
   /**
    * @param keptParts the previous checkpoint's parts that no job replaces
@@ -44,19 +43,23 @@ final class MergePlanner {
     this.store = store;
     this.credit = credit;
     maxJobByteCount = Sources.computeWorkingByteCount(store);
-    minJobByteCount = (long) WINDOW_PART_COUNT * store.getCache().getPartByteCount();
+    minJobByteCount = (long) MIN_JOB_PART_COUNT * store.getCache().getPartByteCount();
     keptParts = new LinkedHashSet<>(parts.stream().sorted(StoredPart.START_ORDER).toList());
   }
 
   static Plan planMerges(Sources sources, long credit, PartStore store) {
-    MergePlanner planner = new MergePlanner(sources.checkpointParts().getParts(), credit, store);
+    // Saved credit is released slowly, so that one checkpoint's work follows its own tail.
+    long maxJobByteCount = Sources.computeWorkingByteCount(store);
+    long savedCredit = Math.max(credit - 4 * maxJobByteCount, 0);
+    MergePlanner planner =
+        new MergePlanner(sources.checkpointParts().getParts(), credit - savedCredit, store);
     planner.planTail(sources.tail());
     // While removals wait for credit, only tiers that have fallen far behind may spend it.
     planner.planTiers(planner.planRemovals() ? FAN_IN : 2 * FAN_IN);
     return new Plan(
         planner.jobs,
         List.copyOf(planner.keptParts),
-        Math.min(planner.credit, 16 * planner.maxJobByteCount));
+        Math.min(planner.credit + savedCredit, 64 * maxJobByteCount));
   }
 
   /** Returns the tier of a run of {@code byteCount} bytes. Each tier is four times the last. */
@@ -74,9 +77,12 @@ final class MergePlanner {
     // Staged files usually cover a narrow range, so they stay apart from the inline files.
     List<StoredPart> staged = new ArrayList<>(tail.getStagedParts().getParts());
     staged.sort(StoredPart.START_ORDER);
-    credit += CREDIT_PER_TAIL_BYTE * (sumByteCounts(staged) + sumByteCounts(tail.getSegments()));
     List<Source> small = new ArrayList<>();
     for (List<? extends Source> sources : List.of(staged, tail.getSegments())) {
+      for (Source source : sources) {
+        // A removal earns twice the credit, because cancelling it rewrites the live files near it.
+        credit += CREDIT_PER_TAIL_BYTE * (source.getByteCount() + source.getRemovedByteCount());
+      }
       for (List<? extends Source> group : splitBySize(sources, maxJobByteCount)) {
         if (computeTier(sumByteCounts(group), store) < FIRST_LARGE_TIER) {
           small.addAll(group);
@@ -99,83 +105,29 @@ final class MergePlanner {
   }
 
   /**
-   * Merges all tiers in the first key range where removals are dense, so that they cancel the files
-   * they remove. Returns false if the credit is too low for that.
+   * Merges all tiers in the key ranges where removals are dense, so that they cancel the files they
+   * remove. Returns false if the credit is too low for that.
    */
   private boolean planRemovals() {
-    PartSet parts = new PartSet(List.copyOf(keptParts));
-    if (parts.getParts().stream().allMatch(part -> getRemovedByteCount(part) == 0)) {
-      return true;
-    }
-    List<KeyRange> windows = splitIntoWindows(parts.getParts());
-    double[] removalRatios = estimateRemovalRatios(parts.getParts(), windows);
-    int first = 0;
-    while (first < windows.size() && removalRatios[first] < MIN_REMOVAL_RATIO) {
-      first++;
-    }
-    if (first == windows.size()) {
-      return true;
-    }
-    KeyRange range = windows.get(first);
-    for (int next = first + 1;
-        next < windows.size() && removalRatios[next] >= MIN_REMOVAL_RATIO;
-        next++) {
-      KeyRange wider = new KeyRange(range.start(), windows.get(next).end());
-      if (sumByteCounts(parts.findOverlapping(List.of(wider)))
-          > Math.min(credit, maxJobByteCount)) {
-        break;
+    for (int count = 0; count < MAX_REMOVAL_JOB_COUNT; count++) {
+      PartSet parts = new PartSet(List.copyOf(keptParts));
+      KeyRange range = RemovalDensity.findDenseRange(parts, maxJobByteCount);
+      if (range == null) {
+        return true;
       }
-      range = wider;
+      List<StoredPart> inputs = parts.findOverlapping(List.of(range));
+      long byteCount = sumByteCounts(inputs);
+      if (byteCount > 4 * maxJobByteCount) {
+        // The range is covered too many times to fit in memory; tier merges reduce that first.
+        return true;
+      }
+      if (byteCount > credit) {
+        return false;
+      }
+      credit -= byteCount;
+      addJob(inputs, range, inputs.stream().mapToInt(StoredPart::getTier).max().orElseThrow());
     }
-    List<StoredPart> inputs = parts.findOverlapping(List.of(range));
-    long byteCount = sumByteCounts(inputs);
-    if (byteCount > 4 * maxJobByteCount) {
-      // The range is covered too many times to fit in memory; tier merges reduce that first.
-      return true;
-    }
-    if (byteCount > credit) {
-      return false;
-    }
-    credit -= byteCount;
-    addJob(inputs, range, inputs.stream().mapToInt(StoredPart::getTier).max().orElseThrow());
     return true;
-  }
-
-  private static List<KeyRange> splitIntoWindows(List<StoredPart> sortedParts) {
-    List<StoredPart> large =
-        sortedParts.stream().filter(part -> part.getTier() >= FIRST_LARGE_TIER).toList();
-    List<KeyRange> windows = new ArrayList<>();
-    byte[] start = KeyRange.ALL.start();
-    for (int index = WINDOW_PART_COUNT; index < large.size(); index += WINDOW_PART_COUNT) {
-      byte[] end = large.get(index).getRange().start();
-      if (KeyRange.isBefore(start, end)) {
-        windows.add(new KeyRange(start, end));
-        start = end;
-      }
-    }
-    windows.add(new KeyRange(start, KeyRange.ALL.end()));
-    return windows;
-  }
-
-  /** Assumes that each part's bytes are spread evenly over the windows that it overlaps. */
-  private static double[] estimateRemovalRatios(List<StoredPart> parts, List<KeyRange> windows) {
-    double[] removedByteCounts = new double[windows.size()];
-    double[] byteCounts = new double[windows.size()];
-    for (StoredPart part : parts) {
-      KeyRange range = part.getRange();
-      int first =
-          Search.findFirst(
-              0, windows.size(), i -> KeyRange.isBefore(range.start(), windows.get(i).end()));
-      int end = Search.findNext(first, windows.size(), i -> !windows.get(i).overlaps(range));
-      for (int window = first; window < end; window++) {
-        removedByteCounts[window] += (double) getRemovedByteCount(part) / (end - first);
-        byteCounts[window] += (double) part.getByteCount() / (end - first);
-      }
-    }
-    for (int window = 0; window < windows.size(); window++) {
-      removedByteCounts[window] /= Math.max(byteCounts[window], 1);
-    }
-    return removedByteCounts;
   }
 
   /**
@@ -247,9 +199,5 @@ final class MergePlanner {
         keptParts.remove(part);
       }
     }
-  }
-
-  private static int getRemovedByteCount(StoredPart part) {
-    return part.getReference().getFiles().getRemovedByteCount();
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.core.index;
 
 import com.google.common.base.Suppliers;
+import io.tablelog.core.format.FileIndexManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,6 +16,11 @@ final class PartSet {
   PartSet(List<StoredPart> parts) {
     this.parts = List.copyOf(parts);
     runs = Suppliers.memoize(() -> splitIntoRuns(parts));
+  }
+
+  static PartSet fromManifest(FileIndexManifest manifest) {
+    return new PartSet(
+        manifest.getPartsList().stream().map(part -> new StoredPart(part, false)).toList());
   }
 
   List<StoredPart> getParts() {

@@ -9,4 +9,7 @@ sealed interface Source permits StoredPart, TailSegment {
 
   /** Returns the uncompressed size, or an upper bound of it. */
   long getByteCount();
+
+  /** Returns the share of {@link #getByteCount} that removes files. */
+  long getRemovedByteCount();
 }

@@ -53,6 +53,12 @@ final class StoredPart implements Source {
         + reference.getFiles().getRemovedByteCount();
   }
 
+  @Override
+  public long getRemovedByteCount() {
+    FilePartSummary summary = reference.getFiles();
+    return isNegated ? summary.getAddedByteCount() : summary.getRemovedByteCount();
+  }
+
   /** Returns false only if {@code predicate} may match none of the part's files. */
   boolean mayMatch(BoundPredicate predicate) {
     DataFile summary = statistics;

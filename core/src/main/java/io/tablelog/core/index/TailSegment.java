@@ -44,6 +44,11 @@ final class TailSegment implements Source {
   }
 
   @Override
+  public long getRemovedByteCount() {
+    return changes.stream().mapToLong(change -> change.removed().size()).sum();
+  }
+
+  @Override
   public CompletableFuture<FilePart> loadFiles(PartStore store) {
     CompletableFuture<FilePart> current = files.get();
     if (current != null) {
