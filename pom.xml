@@ -33,6 +33,7 @@
     <module>cli</module>
     <module>bench</module>
     <module>architecture</module>
+    <module>bench-peers</module>
   </modules>
 
   <properties>

@@ -1,0 +1,12 @@
+/** Provides {@link DeltaSystem}. */
+public final class DeltaProvider extends PeerProvider {
+  @Override
+  public String getName() {
+    return "delta";
+  }
+
+  @Override
+  public SystemUnderTest openSystem(SystemSettings settings) {
+    return new DeltaSystem(new BlockingStore(settings.store()));
+  }
+}

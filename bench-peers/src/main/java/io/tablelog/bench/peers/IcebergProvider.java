@@ -1,0 +1,12 @@
+/** Provides {@link IcebergSystem}. */
+public final class IcebergProvider extends PeerProvider {
+  @Override
+  public String getName() {
+    return "iceberg";
+  }
+
+  @Override
+  public SystemUnderTest openSystem(SystemSettings settings) {
+    return new IcebergSystem(new BlockingStore(settings.store()));
+  }
+}

@@ -1,0 +1,19 @@
+/** The peers run blind appends without deduplication, and plans of the head. */
+abstract class PeerProvider implements SystemProvider {
+  @Override
+  public boolean usesTableServers() {
+    return false;
+  }
+
+  @Override
+  public void checkSupported(Workload workload) {
+    checkArgument(workload.faults().isEmpty(), "The %s driver supports no faults", getName());
+    for (TableGroup table : workload.tables()) {
+      checkArgument(
+          table.merges().isEmpty()
+              && table.writers().stream().allMatch(group -> group.rerunRatio() == 0 && !group.readSet().includesScan())
+              && table.dashboards().stream().noneMatch(group -> group.predicateMix().containsKey(PlanKind.TIME_TRAVEL)),
+          "The %s driver supports no merges, reruns, read sets or time travel", getName());
+    }
+  }
+}

@@ -1,0 +1,127 @@
+/** Adapts a blocking library to the load generator: each pending call has its own thread. */
+abstract class PeerSystem implements SystemUnderTest {
+  /** A data file with its table-relative path. */
+  record NamedFile(String path, SyntheticFile file) {}
+
+  /** One client's state in the library. */
+  interface BlockingClient {
+    /** Commits, retrying lost races, and returns the version. */
+    long appendFiles(BatchName batch, List<NamedFile> files);
+
+    ScanAnswer planScan(FileQuery query);
+  }
+
+  final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("peer-%d").build());
+
+  abstract BlockingClient openClient(String tableName);
+
+  /** Creates a table with the files of {@code chunks}, and returns its version. */
+  abstract long createTable(String tableName, Iterable<List<NamedFile>> chunks);
+
+  /**
+   * Preloads the files in partition order and without the history, as after a full optimization
+   * and expiry of the table.
+   */
+  @Override
+  public Preload preloadTable(String tableName, TableGroup group, long seed) {
+    FileArray files = new FileArray(group.fileCount());
+    Stream<NamedFile> sortedFiles =
+        Arrays.stream(
+                IntStream.range(0, group.partitionCount())
+                    .flatMap(partition -> IntStream.iterate(partition, index -> index < group.fileCount(), index -> index + group.partitionCount()))
+                    .toArray())
+            .mapToObj(index -> nameFile(SyntheticFile.createPreloadedFile(seed, index, group.partitionCount())))
+            .peek(named -> files.addFile(FileDigest.hashPath(named.path()), named.file().partition(), named.file().keyMinimum()));
+    long version = createTable(tableName, Iterables.partition(sortedFiles::iterator, getPreloadChunkSize()));
+    return new Preload(version, files, Map.of());
+  }
+
+  abstract int getPreloadChunkSize();
+
+  @Override
+  public TableClient connectClient(String tableName, ClientRole role) {
+    BlockingClient client = openClient(tableName);
+    return new TableClient() {
+      @Override
+      public CompletableFuture<PendingWrite> beginAppend() {
+        return completedFuture(new PeerAppend(client));
+      }
+
+      @Override
+      public CompletableFuture<PendingWrite> beginTransaction(FileQuery query, ReadSet readSet) {
+        throw new UnsupportedOperationException("The peer drivers run no transactions");
+      }
+
+      @Override
+      public CompletableFuture<ScanAnswer> planScan(FileQuery query, OptionalLong version) {
+        return CompletableFuture.supplyAsync(() -> client.planScan(query), threads);
+      }
+
+      /** The peers have no background work. */
+      @Override
+      public void setSuspended(boolean suspended) {}
+    };
+  }
+
+  /** The peers run no cleanup, which spares them its load. */
+  @Override
+  public void runCleanup(String tableName) {}
+
+  @Override
+  public long loadFullIndex(String tableName) {
+    return requireNonNull(openClient(tableName).planScan(FileQuery.ALL_FILES).digestSupplier().get()).fileCount();
+  }
+
+  @Override
+  public FinalState readFinalState(String tableName, long preloadVersion) {
+    ScanAnswer scan = openClient(tableName).planScan(FileQuery.ALL_FILES);
+    List<LogEntry> log = readLog(tableName, preloadVersion, scan.version());
+    return new FinalState(scan.version(), requireNonNull(scan.digestSupplier().get()), log);
+  }
+
+  abstract List<LogEntry> readLog(String tableName, long afterVersion, long throughVersion);
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  static String formatBatch(BatchName batch) {
+    return batch.writerId() + "#" + batch.batchNumber();
+  }
+
+  static BatchName parseBatch(String text) {
+    String[] parts = text.split("#");
+    return new BatchName(parts[0], Long.parseLong(parts[1]));
+  }
+
+  private static NamedFile nameFile(SyntheticFile file) {
+    return new NamedFile("data/" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".parquet", file);
+  }
+
+  private final class PeerAppend implements PendingWrite {
+    private final BlockingClient client;
+    private final List<NamedFile> namedFiles = new ArrayList<>();
+    private @Nullable CompletableFuture<CommitAnswer> answer;
+
+    PeerAppend(BlockingClient client) {
+      this.client = client;
+    }
+
+    @Override
+    public List<String> addFiles(List<SyntheticFile> files) {
+      List<NamedFile> added = files.stream().map(PeerSystem::nameFile).toList();
+      namedFiles.addAll(added);
+      return Lists.transform(added, NamedFile::path);
+    }
+
+    /** Without deduplication, a commit with an unknown outcome must not be sent again. */
+    @Override
+    public CompletableFuture<CommitAnswer> commitBatch(BatchName batch) {
+      if (answer == null) {
+        answer = CompletableFuture.supplyAsync(() -> new CommitAnswer(CommitAnswer.Outcome.COMMITTED, client.appendFiles(batch, namedFiles)), threads);
+      }
+      return answer;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+class PeerSystemTest {
+  private static final String WORKLOAD =
+      """
+      {"seed": 1, "duration_s": 1, "storage_profile": "none",
+       "cleanup": {"interval_s": 1, "retention_s": 1, "lease_timeout_s": 1},
+       "tables": [{"file_count": 3000, "partition_count": 50,
+         "writers": [{"count": 3, "interval_s": 0.4, "files_per_batch": 2}],
+         "dashboards": [{"count": 4, "interval_s": 0.3,
+           "predicate_mix": {"partition": 1, "range_scan": 1, "key_lookup": 1, "full_scan": 1}}]}]}
+      """;
+
+  @Test
+  void icebergHistoryPassesChecker() throws InterruptedException {
+    checkPeer(new IcebergProvider());
+  }
+
+  @Test
+  void deltaHistoryPassesChecker() throws InterruptedException {
+    checkPeer(new DeltaProvider());
+  }
+
+  private static void checkPeer(SystemProvider provider) throws InterruptedException {
+    Workload workload = Workload.parseJson(WORKLOAD);
+    provider.checkSupported(workload);
+    ObjectStore store = new MemoryObjectStore();
+    try (SystemUnderTest system = provider.openSystem(new SystemSettings(store, store, List.of(), workload.cleanup(), Duration.ZERO))) {
+      TableGroup group = workload.tables().get(0);
+      TableHistory history = new TableHistory(system.preloadTable("t", group, workload.seed()));
+      Measurements measurements =
+          new LoadGenerator(workload, system, new MemoryInfrastructure(store), new RunClock(), ReadCall.Consistency.LINEARIZABLE)
+              .runLoad(List.of(new LoadedTable("t", group, 0, history)));
+      SystemUnderTest.FinalState state = system.readFinalState("t", history.getPreload().version());
+      Findings findings = new Findings();
+      HistoryChecker.checkHistory(history, state.log(), workload.cleanup(), 0, findings);
+
+      assertThat(measurements.getErrorCounts()).isEmpty();
+      assertThat(findings.getExamples()).isEmpty();
+      assertThat(history.getReads()).isNotEmpty();
+      assertThat(state.log()).isNotEmpty();
+      assertThat(state.files().fileCount()).isEqualTo(3000 + 2L * state.log().size());
+    }
+  }
+
+  private record MemoryInfrastructure(ObjectStore store) implements Infrastructure {
+    @Override
+    public ObjectStore getStore() {
+      return store;
+    }
+
+    @Override
+    public void createEmptyObjects(List<String> keys) {
+      keys.forEach(key -> store.put(key, new byte[0]).join());
+    }
+
+    @Override
+    public void applyFault(Fault fault) {
+      throw new UnsupportedOperationException("The workload has no faults");
+    }
+  }
+}

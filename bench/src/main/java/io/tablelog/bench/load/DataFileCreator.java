@@ -1,0 +1,64 @@
+package io.tablelog.bench.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+
+/** Creates empty data files, combining concurrent requests into bulk calls. */
+final class DataFileCreator {
+  private static final int MAX_KEYS_PER_CALL = 20_000;
+  private static final long CALL_INTERVAL_MS = 10;
+
+  private record Request(List<String> keys, CompletableFuture<Void> created) {}
+
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+  private final Consumer<List<String>> createObjects;
+  private final Executor executor;
+
+  /**
+   * @param createObjects creates the objects with the given warehouse keys, and blocks meanwhile
+   */
+  DataFileCreator(Consumer<List<String>> createObjects, Executor executor) {
+    this.createObjects = createObjects;
+    this.executor = executor;
+    executor.execute(this::dispatchRequests);
+  }
+
+  CompletableFuture<Void> createFiles(List<String> keys) {
+    Request request = new Request(keys, new CompletableFuture<>());
+    requests.add(request);
+    return request.created();
+  }
+
+  private void dispatchRequests() {
+    try {
+      while (true) {
+        List<Request> combined = new ArrayList<>();
+        List<String> keys = new ArrayList<>();
+        for (Request next = requests.take();
+            next != null;
+            next = keys.size() < MAX_KEYS_PER_CALL ? requests.poll() : null) {
+          combined.add(next);
+          keys.addAll(next.keys());
+        }
+        executor.execute(() -> createCombined(keys, combined));
+        Thread.sleep(CALL_INTERVAL_MS);
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void createCombined(List<String> keys, List<Request> combined) {
+    try {
+      createObjects.accept(keys);
+      combined.forEach(request -> request.created().complete(null));
+    } catch (RuntimeException failure) {
+      combined.forEach(request -> request.created().completeExceptionally(failure));
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Drives Tablelog through its public API. */
+@NullMarked
+package io.tablelog.bench.tablelog;
+
+import org.jspecify.annotations.NullMarked;
