@@ -1,4 +1,22 @@
+package io.tablelog.bench.peers;
+
 import com.google.common.collect.AbstractIterator;
+import io.tablelog.storage.CreateResult;
+import io.tablelog.storage.ListPage;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StoredObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the peers the same S3 client that Tablelog uses, with retries. Locations have the form
@@ -47,7 +65,8 @@ final class BlockingStore {
     while (true) {
       CreateResult result = retryCall(() -> store.createIfAbsent(getKey(location), bytes));
       if (result != CreateResult.UNKNOWN) {
-        return result == CreateResult.CREATED || (mayHaveCreated && Arrays.equals(bytes, readObject(location).orElseThrow()));
+        return result == CreateResult.CREATED
+            || (mayHaveCreated && Arrays.equals(bytes, readObject(location).orElseThrow()));
       }
       mayHaveCreated = true;
     }

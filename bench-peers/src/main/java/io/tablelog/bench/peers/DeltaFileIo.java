@@ -1,3 +1,5 @@
+package io.tablelog.bench.peers;
+
 import io.delta.kernel.defaults.engine.fileio.FileIO;
 import io.delta.kernel.defaults.engine.fileio.InputFile;
 import io.delta.kernel.defaults.engine.fileio.OutputFile;
@@ -6,8 +8,13 @@ import io.delta.kernel.defaults.engine.fileio.SeekableInputStream;
 import io.delta.kernel.internal.util.Utils;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.FileStatus;
+import io.tablelog.storage.ObjectInfo;
 import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
+import java.util.Optional;
 
 /** Delta Kernel's storage: commits with a conditional PUT, and reads a small file with one GET. */
 final class DeltaFileIo implements FileIO {
@@ -29,7 +36,8 @@ final class DeltaFileIo implements FileIO {
 
   @Override
   public FileStatus getFileStatus(String location) throws IOException {
-    return createStatus(store.findObject(location).orElseThrow(() -> new FileNotFoundException(location)));
+    return createStatus(
+        store.findObject(location).orElseThrow(() -> new FileNotFoundException(location)));
   }
 
   @Override
@@ -60,7 +68,8 @@ final class DeltaFileIo implements FileIO {
         if (knownLength > MAX_WHOLE_READ_BYTE_COUNT) {
           return new DownloadStream(location, knownLength, new byte[0]);
         }
-        byte[] bytes = store.readObject(location).orElseThrow(() -> new FileNotFoundException(location));
+        byte[] bytes =
+            store.readObject(location).orElseThrow(() -> new FileNotFoundException(location));
         return new DownloadStream(location, bytes.length, bytes);
       }
     };
@@ -81,8 +90,10 @@ final class DeltaFileIo implements FileIO {
       }
 
       @Override
-      public void writeAtomically(CloseableIterator<String> lines, boolean overwrite) throws IOException {
-        byte[] bytes = (String.join("\n", lines.toInMemoryList()) + "\n").getBytes(StandardCharsets.UTF_8);
+      public void writeAtomically(CloseableIterator<String> lines, boolean overwrite)
+          throws IOException {
+        byte[] bytes =
+            (String.join("\n", lines.toInMemoryList()) + "\n").getBytes(StandardCharsets.UTF_8);
         if (overwrite) {
           store.writeObject(location, bytes);
         } else if (!store.createIfAbsent(location, bytes)) {
@@ -109,7 +120,10 @@ final class DeltaFileIo implements FileIO {
   }
 
   private static FileStatus createStatus(ObjectInfo object) {
-    return FileStatus.of(BlockingStore.ROOT + object.key(), object.byteCount(), object.lastModified().toEpochMilli());
+    return FileStatus.of(
+        BlockingStore.ROOT + object.key(),
+        object.byteCount(),
+        object.lastModified().toEpochMilli());
   }
 
   private static final class UploadStream extends PositionOutputStream {

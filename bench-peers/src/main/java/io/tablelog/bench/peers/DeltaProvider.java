@@ -1,3 +1,8 @@
+package io.tablelog.bench.peers;
+
+import io.tablelog.bench.driver.SystemSettings;
+import io.tablelog.bench.driver.SystemUnderTest;
+
 /** Provides {@link DeltaSystem}. */
 public final class DeltaProvider extends PeerProvider {
   @Override

@@ -1,3 +1,8 @@
+package io.tablelog.bench.peers;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.delta.kernel.Operation;
 import io.delta.kernel.Snapshot;
 import io.delta.kernel.TableManager;
@@ -27,6 +32,24 @@ import io.delta.kernel.types.TimestampType;
 import io.delta.kernel.utils.CloseableIterable;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.DataFileStatus;
+import io.tablelog.bench.driver.ScanAnswer;
+import io.tablelog.bench.driver.SyntheticFile;
+import io.tablelog.bench.history.BatchName;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.history.LogEntry;
+import io.tablelog.bench.workload.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delta Kernel with retries that never run out, post-commit snapshots, and checksums and
@@ -69,7 +92,11 @@ final class DeltaSystem extends PeerSystem {
             .withDataLayoutSpec(DataLayoutSpec.partitioned(List.of(PART)))
             .withTableProperties(Map.of("delta.checkpointInterval", "500"))
             .build(engine);
-    Snapshot snapshot = create.commit(engine, CloseableIterable.emptyIterable()).getPostCommitSnapshot().orElseThrow();
+    Snapshot snapshot =
+        create
+            .commit(engine, CloseableIterable.emptyIterable())
+            .getPostCommitSnapshot()
+            .orElseThrow();
     for (List<NamedFile> chunk : chunks) {
       snapshot = commitFiles(snapshot, "preload", chunk).getPostCommitSnapshot().orElseThrow();
     }
@@ -90,7 +117,9 @@ final class DeltaSystem extends PeerSystem {
 
       @Override
       public long appendFiles(BatchName batch, List<NamedFile> files) {
-        TransactionCommitResult result = commitFiles(postCommitSnapshot.orElseGet(() -> loadHead(tableName)), formatBatch(batch), files);
+        TransactionCommitResult result =
+            commitFiles(
+                postCommitSnapshot.orElseGet(() -> loadHead(tableName)), formatBatch(batch), files);
         postCommitSnapshot = result.getPostCommitSnapshot();
         result.getPostCommitHooks().forEach(hook -> threads.execute(() -> runHook(hook)));
         return result.getVersion();
@@ -100,12 +129,22 @@ final class DeltaSystem extends PeerSystem {
       public ScanAnswer planScan(FileQuery query) {
         Snapshot snapshot = loadHead(tableName);
         List<String> paths = new ArrayList<>();
-        try (CloseableIterator<FilteredColumnarBatch> batches = snapshot.getScanBuilder().withFilter(createFilter(query)).build().getScanFiles(engine)) {
-          batches.forEachRemaining(batch -> batch.getRows().forEachRemaining(row -> paths.add(InternalScanFileUtils.getFilePath(row))));
+        try (CloseableIterator<FilteredColumnarBatch> batches =
+            snapshot
+                .getScanBuilder()
+                .withFilter(createFilter(query))
+                .build()
+                .getScanFiles(engine)) {
+          batches.forEachRemaining(
+              batch ->
+                  batch
+                      .getRows()
+                      .forEachRemaining(row -> paths.add(InternalScanFileUtils.getFilePath(row))));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
-        return new ScanAnswer(snapshot.getVersion(), () -> FileDigest.computeDigest(paths, path -> path));
+        return new ScanAnswer(
+            snapshot.getVersion(), () -> FileDigest.computeDigest(paths, path -> path));
       }
     };
   }
@@ -115,14 +154,24 @@ final class DeltaSystem extends PeerSystem {
     ObjectMapper mapper = new ObjectMapper();
     List<LogEntry> log = new ArrayList<>();
     for (long version = afterVersion + 1; version <= throughVersion; version++) {
-      byte[] bytes = store.readObject("%s%s/_delta_log/%020d.json".formatted(BlockingStore.ROOT, tableName, version)).orElseThrow();
+      byte[] bytes =
+          store
+              .readObject(
+                  "%s%s/_delta_log/%020d.json".formatted(BlockingStore.ROOT, tableName, version))
+              .orElseThrow();
       try {
-        ArrayNode actions = mapper.createArrayNode().addAll(mapper.readerFor(JsonNode.class).<JsonNode>readValues(bytes).readAll());
+        ArrayNode actions =
+            mapper
+                .createArrayNode()
+                .addAll(mapper.readerFor(JsonNode.class).<JsonNode>readValues(bytes).readAll());
         String engineInfo = actions.findValue("engineInfo").asText();
         log.add(
             new LogEntry(
-                version, parseBatch(engineInfo.substring(engineInfo.indexOf('/') + 1)),
-                FileDigest.computeDigest(actions.findValues("add"), add -> add.get("path").asText()), FileDigest.EMPTY));
+                version,
+                parseBatch(engineInfo.substring(engineInfo.indexOf('/') + 1)),
+                FileDigest.computeDigest(
+                    actions.findValues("add"), add -> add.get("path").asText()),
+                FileDigest.EMPTY));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -134,19 +183,32 @@ final class DeltaSystem extends PeerSystem {
     return TableManager.loadSnapshot(BlockingStore.ROOT + tableName).build(engine);
   }
 
-  private TransactionCommitResult commitFiles(Snapshot snapshot, String engineInfo, List<NamedFile> files) {
-    Transaction transaction = snapshot.buildUpdateTableTransaction(engineInfo, Operation.WRITE).withMaxRetries(MAX_RETRIES).build(engine);
+  private TransactionCommitResult commitFiles(
+      Snapshot snapshot, String engineInfo, List<NamedFile> files) {
+    Transaction transaction =
+        snapshot
+            .buildUpdateTableTransaction(engineInfo, Operation.WRITE)
+            .withMaxRetries(MAX_RETRIES)
+            .build(engine);
     Row state = transaction.getTransactionState(engine);
     List<Row> actions = new ArrayList<>();
     files.stream()
-        .collect(Collectors.groupingBy(named -> named.file().partition(), TreeMap::new, Collectors.mapping(named -> createStatus(snapshot, named), Collectors.toList())))
+        .collect(
+            Collectors.groupingBy(
+                named -> named.file().partition(),
+                TreeMap::new,
+                Collectors.mapping(named -> createStatus(snapshot, named), Collectors.toList())))
         .forEach(
             (partition, statuses) ->
                 Transaction.generateAppendActions(
-                        engine, state, Utils.toCloseableIterator(statuses.iterator()),
-                        Transaction.getWriteContext(engine, state, Map.of("part", Literal.ofInt(partition))))
+                        engine,
+                        state,
+                        Utils.toCloseableIterator(statuses.iterator()),
+                        Transaction.getWriteContext(
+                            engine, state, Map.of("part", Literal.ofInt(partition))))
                     .forEachRemaining(actions::add));
-    return transaction.commit(engine, CloseableIterable.inMemoryIterable(Utils.toCloseableIterator(actions.iterator())));
+    return transaction.commit(
+        engine, CloseableIterable.inMemoryIterable(Utils.toCloseableIterator(actions.iterator())));
   }
 
   /** Skips a full checksum, which replays the table, and a checkpoint while another is running. */
@@ -154,7 +216,8 @@ final class DeltaSystem extends PeerSystem {
     try {
       if (hook.getType() == PostCommitHook.PostCommitHookType.CHECKSUM_SIMPLE) {
         hook.threadSafeInvoke(engine);
-      } else if (hook.getType() == PostCommitHook.PostCommitHookType.CHECKPOINT && checkpointPermit.tryAcquire()) {
+      } else if (hook.getType() == PostCommitHook.PostCommitHookType.CHECKPOINT
+          && checkpointPermit.tryAcquire()) {
         try {
           hook.threadSafeInvoke(engine);
         } finally {
@@ -171,26 +234,49 @@ final class DeltaSystem extends PeerSystem {
     DataFileStatistics statistics =
         new DataFileStatistics(
             file.rowCount(),
-            createBounds(file.keyMinimum(), file.idMinimum(), file.seenMinimumMicros(), file.tagMinimum()),
-            createBounds(file.getKeyMaximum(), file.idMaximum(), file.seenMaximumMicros(), file.tagMaximum()),
+            createBounds(
+                file.keyMinimum(), file.idMinimum(), file.seenMinimumMicros(), file.tagMinimum()),
+            createBounds(
+                file.getKeyMaximum(),
+                file.idMaximum(),
+                file.seenMaximumMicros(),
+                file.tagMaximum()),
             Map.of(KEY, 0L, ID, 0L, SEEN, 0L, TAG, 0L),
             Optional.empty());
-    return new DataFileStatus(snapshot.getPath() + "/" + named.path(), file.byteCount(), file.seenMaximumMicros() / 1000, Optional.of(statistics));
+    return new DataFileStatus(
+        snapshot.getPath() + "/" + named.path(),
+        file.byteCount(),
+        file.seenMaximumMicros() / 1000,
+        Optional.of(statistics));
   }
 
-  private static Map<Column, Literal> createBounds(double key, long id, long seenMicros, String tag) {
-    return Map.of(KEY, Literal.ofDouble(key), ID, Literal.ofLong(id), SEEN, Literal.ofTimestamp(seenMicros), TAG, Literal.ofString(tag));
+  private static Map<Column, Literal> createBounds(
+      double key, long id, long seenMicros, String tag) {
+    return Map.of(
+        KEY,
+        Literal.ofDouble(key),
+        ID,
+        Literal.ofLong(id),
+        SEEN,
+        Literal.ofTimestamp(seenMicros),
+        TAG,
+        Literal.ofString(tag));
   }
 
   private static Predicate createFilter(FileQuery query) {
     Predicate partitions =
         query.partitions().stream()
-            .map(range -> createRange(PART, Literal.ofInt(range.first()), Literal.ofInt(range.end())))
+            .map(
+                range ->
+                    createRange(PART, Literal.ofInt(range.first()), Literal.ofInt(range.end())))
             .reduce(Or::new)
             .orElse(AlwaysFalse.ALWAYS_FALSE);
     return query.keys().equals(KeyRange.UNBOUNDED)
         ? partitions
-        : new And(partitions, createRange(KEY, Literal.ofDouble(query.keys().first()), Literal.ofDouble(query.keys().end())));
+        : new And(
+            partitions,
+            createRange(
+                KEY, Literal.ofDouble(query.keys().first()), Literal.ofDouble(query.keys().end())));
   }
 
   private static Predicate createRange(Column column, Literal first, Literal end) {

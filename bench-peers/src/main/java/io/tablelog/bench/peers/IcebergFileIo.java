@@ -1,5 +1,9 @@
+package io.tablelog.bench.peers;
+
 import com.google.common.base.Suppliers;
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -36,7 +40,12 @@ final class IcebergFileIo implements FileIO {
   public InputFile newInputFile(String location, long knownLength) {
     Supplier<InputFile> content =
         Suppliers.memoize(
-            () -> new InMemoryInputFile(location, store.readObject(location).orElseThrow(() -> new NotFoundException("No object at %s", location))));
+            () ->
+                new InMemoryInputFile(
+                    location,
+                    store
+                        .readObject(location)
+                        .orElseThrow(() -> new NotFoundException("No object at %s", location))));
     return new InputFile() {
       @Override
       public long getLength() {

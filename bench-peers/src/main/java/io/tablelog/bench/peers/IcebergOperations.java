@@ -1,7 +1,11 @@
+package io.tablelog.bench.peers;
+
+import java.util.Map;
 import org.apache.iceberg.BaseMetastoreTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /** One client's view of a catalog that swaps the metadata location in memory, with no latency. */
 final class IcebergOperations extends BaseMetastoreTableOperations {

@@ -1,11 +1,32 @@
+package io.tablelog.bench.peers;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.tablelog.bench.driver.ScanAnswer;
+import io.tablelog.bench.driver.SyntheticFile;
+import io.tablelog.bench.history.BatchName;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.history.LogEntry;
+import io.tablelog.bench.workload.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.Metrics;
@@ -32,7 +53,8 @@ final class IcebergSystem extends PeerSystem {
           Types.NestedField.optional(3, "id", Types.LongType.get()),
           Types.NestedField.optional(4, "seen", Types.TimestampType.withZone()),
           Types.NestedField.optional(5, "tag", Types.StringType.get()));
-  private static final PartitionSpec SPEC = PartitionSpec.builderFor(SCHEMA).identity("part").build();
+  private static final PartitionSpec SPEC =
+      PartitionSpec.builderFor(SCHEMA).identity("part").build();
   private static final Map<String, String> PROPERTIES =
       Map.of(
           TableProperties.FORMAT_VERSION, "2",
@@ -60,11 +82,17 @@ final class IcebergSystem extends PeerSystem {
   @Override
   long createTable(String tableName, Iterable<List<NamedFile>> chunks) {
     IcebergOperations operations = new IcebergOperations(tableName, metadataLocations, fileIo);
-    operations.commit(null, TableMetadata.newTableMetadata(SCHEMA, SPEC, BlockingStore.ROOT + tableName, PROPERTIES));
+    operations.commit(
+        null,
+        TableMetadata.newTableMetadata(SCHEMA, SPEC, BlockingStore.ROOT + tableName, PROPERTIES));
     AppendFiles append = new BaseTable(operations, tableName).newFastAppend();
     for (List<NamedFile> chunk : chunks) {
       ManifestWriter<DataFile> writer =
-          ManifestFiles.write(2, SPEC, fileIo.newOutputFile(operations.metadataFileLocation(UUID.randomUUID() + ".avro")), null);
+          ManifestFiles.write(
+              2,
+              SPEC,
+              fileIo.newOutputFile(operations.metadataFileLocation(UUID.randomUUID() + ".avro")),
+              null);
       try (writer) {
         chunk.forEach(file -> writer.add(createDataFile(tableName, file)));
       } catch (IOException e) {
@@ -98,12 +126,19 @@ final class IcebergSystem extends PeerSystem {
           snapshot = table.currentSnapshot();
         }
         List<String> locations = new ArrayList<>();
-        try (CloseableIterable<FileScanTask> tasks = table.newScan().useSnapshot(snapshot.snapshotId()).filter(createFilter(query)).planFiles()) {
+        try (CloseableIterable<FileScanTask> tasks =
+            table
+                .newScan()
+                .useSnapshot(snapshot.snapshotId())
+                .filter(createFilter(query))
+                .planFiles()) {
           tasks.forEach(task -> locations.add(task.file().location()));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
-        return new ScanAnswer(snapshot.sequenceNumber(), () -> FileDigest.computeDigest(locations, location -> getPath(tableName, location)));
+        return new ScanAnswer(
+            snapshot.sequenceNumber(),
+            () -> FileDigest.computeDigest(locations, location -> getPath(tableName, location)));
       }
     };
   }
@@ -113,13 +148,21 @@ final class IcebergSystem extends PeerSystem {
     saveCatalog(tableName);
     Table table = new BaseTable(openOperations(tableName), tableName);
     return Lists.newArrayList(table.snapshots()).stream()
-        .filter(snapshot -> snapshot.sequenceNumber() > afterVersion && snapshot.sequenceNumber() <= throughVersion)
+        .filter(
+            snapshot ->
+                snapshot.sequenceNumber() > afterVersion
+                    && snapshot.sequenceNumber() <= throughVersion)
         .map(
             snapshot ->
                 new LogEntry(
                     snapshot.sequenceNumber(),
                     parseBatch(requireNonNull(snapshot.summary().get(BATCH_PROPERTY))),
-                    FileDigest.computeDigest(SnapshotChanges.builderFor(table).snapshot(snapshot).build().addedDataFiles(), file -> getPath(tableName, file.location())),
+                    FileDigest.computeDigest(
+                        SnapshotChanges.builderFor(table)
+                            .snapshot(snapshot)
+                            .build()
+                            .addedDataFiles(),
+                        file -> getPath(tableName, file.location())),
                     FileDigest.EMPTY))
         .toList();
   }
@@ -127,14 +170,20 @@ final class IcebergSystem extends PeerSystem {
   /** Stores the catalog's entry, which a new process reads with one request. */
   private void saveCatalog(String tableName) {
     try {
-      store.writeObject(getCatalogLocation(tableName), requireNonNull(metadataLocations.get(tableName)).getBytes(StandardCharsets.UTF_8));
+      store.writeObject(
+          getCatalogLocation(tableName),
+          requireNonNull(metadataLocations.get(tableName)).getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private IcebergOperations openOperations(String tableName) {
-    metadataLocations.computeIfAbsent(tableName, name -> new String(store.readObject(getCatalogLocation(name)).orElseThrow(), StandardCharsets.UTF_8));
+    metadataLocations.computeIfAbsent(
+        tableName,
+        name ->
+            new String(
+                store.readObject(getCatalogLocation(name)).orElseThrow(), StandardCharsets.UTF_8));
     return new IcebergOperations(tableName, metadataLocations, fileIo);
   }
 
@@ -149,20 +198,36 @@ final class IcebergSystem extends PeerSystem {
   private static Expression createFilter(FileQuery query) {
     Expression partitions =
         query.partitions().stream()
-            .map(range -> Expressions.and(Expressions.greaterThanOrEqual("part", range.first()), Expressions.lessThan("part", range.end())))
+            .map(
+                range ->
+                    Expressions.and(
+                        Expressions.greaterThanOrEqual("part", range.first()),
+                        Expressions.lessThan("part", range.end())))
             .reduce(Expressions.alwaysFalse(), Expressions::or);
     return query.keys().equals(KeyRange.UNBOUNDED)
         ? partitions
-        : Expressions.and(partitions, Expressions.greaterThanOrEqual("key", query.keys().first()), Expressions.lessThan("key", query.keys().end()));
+        : Expressions.and(
+            partitions,
+            Expressions.greaterThanOrEqual("key", query.keys().first()),
+            Expressions.lessThan("key", query.keys().end()));
   }
 
   private static DataFile createDataFile(String tableName, NamedFile named) {
     SyntheticFile file = named.file();
     Metrics metrics =
         new Metrics(
-            file.rowCount(), null, null, Map.of(2, 0L, 3, 0L, 4, 0L, 5, 0L), Map.of(2, 0L),
-            encodeBounds(file.keyMinimum(), file.idMinimum(), file.seenMinimumMicros(), file.tagMinimum()),
-            encodeBounds(file.getKeyMaximum(), file.idMaximum(), file.seenMaximumMicros(), file.tagMaximum()));
+            file.rowCount(),
+            null,
+            null,
+            Map.of(2, 0L, 3, 0L, 4, 0L, 5, 0L),
+            Map.of(2, 0L),
+            encodeBounds(
+                file.keyMinimum(), file.idMinimum(), file.seenMinimumMicros(), file.tagMinimum()),
+            encodeBounds(
+                file.getKeyMaximum(),
+                file.idMaximum(),
+                file.seenMaximumMicros(),
+                file.tagMaximum()));
     return DataFiles.builder(SPEC)
         .withPath(BlockingStore.ROOT + tableName + "/" + named.path())
         .withFormat(FileFormat.PARQUET)
@@ -176,6 +241,9 @@ final class IcebergSystem extends PeerSystem {
   private static Map<Integer, ByteBuffer> encodeBounds(Object... values) {
     return IntStream.range(0, values.length)
         .boxed()
-        .collect(Collectors.toMap(index -> index + 2, index -> Conversions.toByteBuffer(SCHEMA.findType(index + 2), values[index])));
+        .collect(
+            Collectors.toMap(
+                index -> index + 2,
+                index -> Conversions.toByteBuffer(SCHEMA.findType(index + 2), values[index])));
   }
 }

@@ -1,3 +1,8 @@
+package io.tablelog.bench.peers;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+
 /** Collects an object's bytes, and writes the object when it is first closed. */
 final class ObjectBuffer extends ByteArrayOutputStream {
   private final BlockingStore store;

@@ -1,3 +1,12 @@
+package io.tablelog.bench.peers;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.bench.driver.SystemProvider;
+import io.tablelog.bench.workload.PlanKind;
+import io.tablelog.bench.workload.TableGroup;
+import io.tablelog.bench.workload.Workload;
+
 /** The peers run blind appends without deduplication, and plans of the head. */
 abstract class PeerProvider implements SystemProvider {
   @Override
@@ -11,9 +20,12 @@ abstract class PeerProvider implements SystemProvider {
     for (TableGroup table : workload.tables()) {
       checkArgument(
           table.merges().isEmpty()
-              && table.writers().stream().allMatch(group -> group.rerunRatio() == 0 && !group.readSet().includesScan())
-              && table.dashboards().stream().noneMatch(group -> group.predicateMix().containsKey(PlanKind.TIME_TRAVEL)),
-          "The %s driver supports no merges, reruns, read sets or time travel", getName());
+              && table.writers().stream()
+                  .allMatch(group -> group.rerunRatio() == 0 && !group.readSet().includesScan())
+              && table.dashboards().stream()
+                  .noneMatch(group -> group.predicateMix().containsKey(PlanKind.TIME_TRAVEL)),
+          "The %s driver supports no merges, reruns, read sets or time travel",
+          getName());
     }
   }
 }

@@ -1,3 +1,38 @@
+package io.tablelog.bench.peers;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.tablelog.bench.driver.PendingWrite;
+import io.tablelog.bench.driver.ScanAnswer;
+import io.tablelog.bench.driver.SyntheticFile;
+import io.tablelog.bench.driver.SystemUnderTest;
+import io.tablelog.bench.driver.TableClient;
+import io.tablelog.bench.history.BatchName;
+import io.tablelog.bench.history.CommitAnswer;
+import io.tablelog.bench.history.FileArray;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.history.LogEntry;
+import io.tablelog.bench.history.Preload;
+import io.tablelog.bench.workload.ReadSet;
+import io.tablelog.bench.workload.TableGroup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Adapts a blocking library to the load generator: each pending call has its own thread. */
 abstract class PeerSystem implements SystemUnderTest {
   /** A data file with its table-relative path. */
@@ -11,7 +46,7 @@ abstract class PeerSystem implements SystemUnderTest {
     ScanAnswer planScan(FileQuery query);
   }
 
-  final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("peer-%d").build());
+  volatile ExecutorService threads = createThreads();
 
   abstract BlockingClient openClient(String tableName);
 
@@ -19,8 +54,8 @@ abstract class PeerSystem implements SystemUnderTest {
   abstract long createTable(String tableName, Iterable<List<NamedFile>> chunks);
 
   /**
-   * Preloads the files in partition order and without the history, as after a full optimization
-   * and expiry of the table.
+   * Preloads the files in partition order and without the history, as after a full optimization and
+   * expiry of the table.
    */
   @Override
   public Preload preloadTable(String tableName, TableGroup group, long seed) {
@@ -28,11 +63,25 @@ abstract class PeerSystem implements SystemUnderTest {
     Stream<NamedFile> sortedFiles =
         Arrays.stream(
                 IntStream.range(0, group.partitionCount())
-                    .flatMap(partition -> IntStream.iterate(partition, index -> index < group.fileCount(), index -> index + group.partitionCount()))
+                    .flatMap(
+                        partition ->
+                            IntStream.iterate(
+                                partition,
+                                index -> index < group.fileCount(),
+                                index -> index + group.partitionCount()))
                     .toArray())
-            .mapToObj(index -> nameFile(SyntheticFile.createPreloadedFile(seed, index, group.partitionCount())))
-            .peek(named -> files.addFile(FileDigest.hashPath(named.path()), named.file().partition(), named.file().keyMinimum()));
-    long version = createTable(tableName, Iterables.partition(sortedFiles::iterator, getPreloadChunkSize()));
+            .mapToObj(
+                index ->
+                    nameFile(
+                        SyntheticFile.createPreloadedFile(seed, index, group.partitionCount())))
+            .peek(
+                named ->
+                    files.addFile(
+                        FileDigest.hashPath(named.path()),
+                        named.file().partition(),
+                        named.file().keyMinimum()));
+    long version =
+        createTable(tableName, Iterables.partition(sortedFiles::iterator, getPreloadChunkSize()));
     return new Preload(version, files, Map.of());
   }
 
@@ -69,7 +118,9 @@ abstract class PeerSystem implements SystemUnderTest {
 
   @Override
   public long loadFullIndex(String tableName) {
-    return requireNonNull(openClient(tableName).planScan(FileQuery.ALL_FILES).digestSupplier().get()).fileCount();
+    return requireNonNull(
+            openClient(tableName).planScan(FileQuery.ALL_FILES).digestSupplier().get())
+        .fileCount();
   }
 
   @Override
@@ -82,8 +133,18 @@ abstract class PeerSystem implements SystemUnderTest {
   abstract List<LogEntry> readLog(String tableName, long afterVersion, long throughVersion);
 
   @Override
+  public void stopClients() {
+    threads.shutdownNow();
+    threads = createThreads();
+  }
+
+  @Override
   public void close() {
     threads.shutdownNow();
+  }
+
+  private static ExecutorService createThreads() {
+    return Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("peer-%d").build());
   }
 
   static String formatBatch(BatchName batch) {
@@ -96,7 +157,8 @@ abstract class PeerSystem implements SystemUnderTest {
   }
 
   private static NamedFile nameFile(SyntheticFile file) {
-    return new NamedFile("data/" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".parquet", file);
+    return new NamedFile(
+        "data/" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".parquet", file);
   }
 
   private final class PeerAppend implements PendingWrite {
@@ -119,7 +181,12 @@ abstract class PeerSystem implements SystemUnderTest {
     @Override
     public CompletableFuture<CommitAnswer> commitBatch(BatchName batch) {
       if (answer == null) {
-        answer = CompletableFuture.supplyAsync(() -> new CommitAnswer(CommitAnswer.Outcome.COMMITTED, client.appendFiles(batch, namedFiles)), threads);
+        answer =
+            CompletableFuture.supplyAsync(
+                () ->
+                    new CommitAnswer(
+                        CommitAnswer.Outcome.COMMITTED, client.appendFiles(batch, namedFiles)),
+                threads);
       }
       return answer;
     }

@@ -1,3 +1,28 @@
+package io.tablelog.bench.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.bench.check.Findings;
+import io.tablelog.bench.check.HistoryChecker;
+import io.tablelog.bench.driver.SystemProvider;
+import io.tablelog.bench.driver.SystemSettings;
+import io.tablelog.bench.driver.SystemUnderTest;
+import io.tablelog.bench.history.ReadCall;
+import io.tablelog.bench.history.TableHistory;
+import io.tablelog.bench.load.Infrastructure;
+import io.tablelog.bench.load.LoadGenerator;
+import io.tablelog.bench.load.LoadedTable;
+import io.tablelog.bench.load.Measurements;
+import io.tablelog.bench.load.RunClock;
+import io.tablelog.bench.workload.Fault;
+import io.tablelog.bench.workload.TableGroup;
+import io.tablelog.bench.workload.Workload;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class PeerSystemTest {
   private static final String WORKLOAD =
       """
@@ -23,11 +48,18 @@ class PeerSystemTest {
     Workload workload = Workload.parseJson(WORKLOAD);
     provider.checkSupported(workload);
     ObjectStore store = new MemoryObjectStore();
-    try (SystemUnderTest system = provider.openSystem(new SystemSettings(store, store, List.of(), workload.cleanup(), Duration.ZERO))) {
+    try (SystemUnderTest system =
+        provider.openSystem(
+            new SystemSettings(store, store, List.of(), workload.cleanup(), Duration.ZERO, Optional.empty()))) {
       TableGroup group = workload.tables().get(0);
       TableHistory history = new TableHistory(system.preloadTable("t", group, workload.seed()));
       Measurements measurements =
-          new LoadGenerator(workload, system, new MemoryInfrastructure(store), new RunClock(), ReadCall.Consistency.LINEARIZABLE)
+          new LoadGenerator(
+                  workload,
+                  system,
+                  new MemoryInfrastructure(store),
+                  new RunClock(),
+                  ReadCall.Consistency.LINEARIZABLE)
               .runLoad(List.of(new LoadedTable("t", group, 0, history)));
       SystemUnderTest.FinalState state = system.readFinalState("t", history.getPreload().version());
       Findings findings = new Findings();

@@ -12,10 +12,11 @@ import java.util.List;
  * @param cleanupStore the same warehouse, for cleanup: its deletions are recorded
  * @param servers the table servers; empty for direct mode
  * @param maxStaleness the staleness that dashboards accept; zero for linearizable reads
+ * @param readServerCount the servers that share a table's reads, if not the default
  */
 public record SystemSettings(
     ObjectStore store,
     ObjectStore cleanupStore,
     List<String> servers,
     CleanupSettings cleanup,
-    Duration maxStaleness) {}
+    Duration maxStaleness, Optional<Integer> readServerCount) {}

@@ -27,6 +27,9 @@ public interface SystemUnderTest extends AutoCloseable {
   /** Runs one cleanup pass. */
   void runCleanup(String tableName);
 
+  /** Stops the retries and the background work of all clients, as far as possible. */
+  void stopClients();
+
   FinalState readFinalState(String tableName, long preloadVersion);
 
   /** Loads the entire file list of a table into this process, and returns the file count. */

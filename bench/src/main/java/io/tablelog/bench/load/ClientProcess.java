@@ -66,8 +66,7 @@ final class ClientProcess {
 
   /** Returns the result of {@code step} on the event loop, once this process is running. */
   <T> CompletableFuture<T> continueAfter(CompletableFuture<T> step) {
-    return step.handleAsync((result, failure) -> resumed, loop)
-        .thenCompose(running -> running)
+    return step.handle((result, failure) -> true).thenComposeAsync(unused -> resumed, loop)
         .thenCompose(unused -> step);
   }
 

@@ -1,0 +1,64 @@
+/** Holds the timers of one simulated client while that client is paused or dead. */
+final class SuspendableScheduler implements Scheduler {
+  private final Scheduler system = SystemScheduler.getInstance();
+  private volatile CompletableFuture<Void> resumed = completedFuture(null);
+
+  synchronized void setSuspended(boolean suspended) {
+    if (!suspended) {
+      resumed.complete(null);
+    } else if (resumed.isDone()) {
+      resumed = new CompletableFuture<>();
+    }
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Runnable runUnlessCancelled =
+        () -> {
+          if (!isCancelled.get()) {
+            task.run();
+          }
+        };
+    Cancellable timer =
+        system.schedule(
+            delay,
+            () -> {
+              CompletableFuture<Void> gate = resumed;
+              if (gate.isDone()) {
+                runUnlessCancelled.run();
+              } else {
+                var unused = gate.thenRun(() -> system.execute(runUnlessCancelled));
+              }
+            });
+    return () -> {
+      isCancelled.set(true);
+      timer.cancel();
+    };
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    system.execute(task);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return system.getNanoTime();
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return system.getWallTime();
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return system.nextRandomLong();
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return system.getBackgroundExecutor();
+  }
+}

@@ -1,0 +1,47 @@
+/** One simulated client: a table handle with its own lease and its own timers. */
+record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration maxStaleness) implements TableClient {
+  @Override
+  public CompletableFuture<PendingWrite> beginAppend() {
+    return table.beginAppend().thenApply(AppendWrite::new);
+  }
+
+  @Override
+  public CompletableFuture<PendingWrite> beginTransaction(FileQuery query, ReadSet readSet) {
+    return table
+        .beginTransaction()
+        .thenCompose(
+            transaction ->
+                scanFiles(transaction, BenchSchema.createPredicate(query), readSet)
+                    .<PendingWrite>thenApply(files -> new TransactionWrite(transaction, files))
+                    .exceptionallyCompose(failure -> transaction.close().thenCompose(unused -> CompletableFuture.failedFuture(failure))));
+  }
+
+  private CompletableFuture<List<DataFile>> scanFiles(AsyncTransaction transaction, Predicate predicate, ReadSet readSet) {
+    return switch (readSet) {
+      case NONE -> table.planScanAt(predicate, transaction.getSnapshot().getVersion()).thenApply(ScanPlan::files);
+      case FILES -> transaction.scanFilesForCompaction(predicate);
+      case PARTITIONS, PREDICATE -> transaction.scanFiles(predicate);
+    };
+  }
+
+  @Override
+  public CompletableFuture<ScanAnswer> planScan(FileQuery query, OptionalLong version) {
+    Predicate predicate = BenchSchema.createPredicate(query);
+    if (version.isEmpty()) {
+      return table.planScan(predicate, maxStaleness).thenApply(TablelogClient::createAnswer);
+    }
+    return Futures.recover(
+        table.planScanAt(predicate, version.getAsLong()).thenApply(TablelogClient::createAnswer),
+        VersionUnavailableException.class,
+        expired -> completedFuture(new ScanAnswer(version.getAsLong(), () -> null)));
+  }
+
+  @Override
+  public void setSuspended(boolean suspended) {
+    scheduler.setSuspended(suspended);
+  }
+
+  private static ScanAnswer createAnswer(ScanPlan plan) {
+    return new ScanAnswer(plan.snapshot().getVersion(), () -> BenchSchema.computeDigest(plan.files()));
+  }
+}

@@ -1,0 +1,25 @@
+/** What appends and transactions have in common. */
+abstract class TablelogWrite implements PendingWrite {
+  abstract FileAllocator getFileAllocator();
+
+  abstract void addDataFiles(List<DataFile> files);
+
+  abstract CompletableFuture<Committed> sendCommit(BatchId batch);
+
+  @Override
+  public List<String> addFiles(List<SyntheticFile> files) {
+    FileAllocator allocator = getFileAllocator();
+    List<String> paths = Stream.generate(allocator::allocatePath).limit(files.size()).toList();
+    addDataFiles(IntStream.range(0, files.size()).mapToObj(index -> BenchSchema.createDataFile(paths.get(index), files.get(index))).toList());
+    return paths;
+  }
+
+  @Override
+  public CompletableFuture<CommitAnswer> commitBatch(BatchName batch) {
+    return Futures.recover(
+        sendCommit(BatchId.of(batch.writerId(), batch.batchNumber()))
+            .thenApply(committed -> new CommitAnswer(committed.duplicate() ? CommitAnswer.Outcome.DUPLICATE : CommitAnswer.Outcome.COMMITTED, committed.version())),
+        CommitRefusedException.class,
+        refusal -> completedFuture(CommitAnswer.ofFailure(refusal instanceof CommitConflictException ? CommitAnswer.Outcome.CONFLICT : CommitAnswer.Outcome.REFUSED)));
+  }
+}

@@ -1,0 +1,55 @@
+/** A transaction that has made one scan. */
+final class TransactionWrite extends TablelogWrite {
+  private final AsyncTransaction transaction;
+  private List<DataFile> scannedFiles;
+
+  private record DatedFile(DataFile file, long creationMicros) {}
+
+  TransactionWrite(AsyncTransaction transaction, List<DataFile> scannedFiles) {
+    this.transaction = transaction;
+    this.scannedFiles = scannedFiles;
+  }
+
+  @Override
+  public ScanAnswer getScan() {
+    List<DataFile> files = scannedFiles;
+    return new ScanAnswer(transaction.getSnapshot().getVersion(), () -> BenchSchema.computeDigest(files));
+  }
+
+  @Override
+  public Removal removeNewestFiles(int maxFileCount, KeyRange keys) {
+    List<DataFile> selected =
+        scannedFiles.stream()
+            .filter(file -> keys.overlapsFile(BenchSchema.getKeyMinimum(file)))
+            .map(file -> new DatedFile(file, BenchSchema.getCreationMicros(file)))
+            .sorted(Comparator.comparingLong(DatedFile::creationMicros).reversed())
+            .limit(maxFileCount)
+            .map(DatedFile::file)
+            .toList();
+    scannedFiles = List.of();
+    transaction.removeFiles(selected);
+    FileArray files = new FileArray(selected.size());
+    selected.forEach(file -> files.addFile(FileDigest.hashPath(file.getPath()), BenchSchema.getPartition(file), BenchSchema.getKeyMinimum(file)));
+    return new Removal(files, selected.stream().mapToLong(DataFile::getRowCount).sum());
+  }
+
+  @Override
+  FileAllocator getFileAllocator() {
+    return transaction.getFileAllocator();
+  }
+
+  @Override
+  void addDataFiles(List<DataFile> files) {
+    transaction.addFiles(files);
+  }
+
+  @Override
+  CompletableFuture<Committed> sendCommit(BatchId batch) {
+    return transaction.commit(batch);
+  }
+
+  @Override
+  public void close() {
+    var unused = transaction.close();
+  }
+}
