@@ -25,7 +25,7 @@ final class BenchSchema {
   }
 
   static int getPartition(DataFile file) {
-    return (int) requireNonNull(file.getPartition().findValue(PART)).toLong();
+    return (int) requireNonNull(file.getPartition().getValue(0)).toLong();
   }
 
   static double getKeyMinimum(DataFile file) {

@@ -1,0 +1,115 @@
+/** Runs a workload on preloaded tables, checks the history, and builds the report. */
+final class BenchRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BenchRun.class);
+
+  private final Workload workload;
+  private final RunOptions options;
+  private final BenchEnvironment environment;
+  private final List<LoadedTable> tables;
+  private final RunClock clock = new RunClock();
+  private final Findings findings = new Findings();
+  private final AtomicLong commitCount = new AtomicLong();
+  private final AtomicLong liveFileCount = new AtomicLong();
+
+  BenchRun(Workload workload, RunOptions options, BenchEnvironment environment, List<LoadedTable> tables) {
+    this.workload = workload;
+    this.options = options;
+    this.environment = environment;
+    this.tables = tables;
+  }
+
+  ObjectNode runWorkload() throws IOException, InterruptedException {
+    environment.setProfile(workload.storageProfile());
+    try (SystemUnderTest system = options.openSystem(environment, workload)) {
+      LOGGER.info("Running the load for {} s", workload.durationS());
+      environment.getMonitor().startMonitoring();
+      ReadCall.Consistency consistency = options.maxStaleness.isZero() ? ReadCall.Consistency.LINEARIZABLE : ReadCall.Consistency.MONOTONIC;
+      Measurements measurements = new LoadGenerator(workload, system, environment, clock, consistency).runLoad(tables);
+      environment.getMonitor().stopMonitoring();
+      system.stopClients();
+      LatencyReport latencies = new LatencyReport(workload, measurements.getSamples());
+      Map<String, Object> latencyFields = latencies.createFields();
+      LOGGER.info("append: {}; plan: {}", latencyFields.get("append"), latencyFields.get("plan"));
+      if (options.timeSeriesFile != null) {
+        latencies.writeTimeSeries(options.timeSeriesFile);
+      }
+
+      OptionalLong serverBytes = environment.getMonitor().measureServerBytes();
+      LoadedTable largestTable = Collections.max(tables, Comparator.comparingInt(table -> table.group().fileCount()));
+      Summary oldBatchReruns = OldBatchProbe.rerunSampledBatches(system, largestTable, clock);
+      ColdStartProbe coldStart = new ColdStartProbe(options.systemName, environment, largestTable, measurements);
+      if (!options.skipsColdStart) {
+        coldStart.measureReads(clock);
+      }
+      checkHistories(system);
+      if (!options.skipsColdStart) {
+        coldStart.measureAppend();
+      }
+
+      ObjectNode report = Json.MAPPER.createObjectNode();
+      report.put("violation_count", findings.getViolationCount());
+      latencyFields.forEach(report::putPOJO);
+      report.set("cold_start", coldStart.getFields());
+      report.put("server_bytes_per_file", serverBytes.isPresent() ? divide(serverBytes.getAsLong(), liveFileCount.get()) : null);
+      report.putPOJO("old_batch_rerun", oldBatchReruns);
+      addCheckFields(report);
+      addResourceFields(report, measurements);
+      return Json.MAPPER.valueToTree(report);
+    }
+  }
+
+  private void checkHistories(SystemUnderTest system) throws IOException {
+    LOGGER.info("Checking the history");
+    environment.setProfile("none");
+    try {
+      tables.parallelStream().forEach(table -> checkHistory(system, table));
+    } finally {
+      environment.setProfile(workload.storageProfile());
+    }
+  }
+
+  private void checkHistory(SystemUnderTest system, LoadedTable table) {
+    TableHistory history = table.history();
+    Instant startTime = Instant.now().minusNanos(clock.getNanos());
+    try {
+      environment.visitDeletions(table.name(), (path, time) -> history.recordDeletion(path, Duration.between(startTime, time).toNanos()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    long sentNanos = clock.getNanos();
+    SystemUnderTest.FinalState state = system.readFinalState(table.name(), history.getPreload().version());
+    history.recordRead(new ReadCall("final-scan", ReadCall.Consistency.LINEARIZABLE, FileQuery.ALL_FILES, sentNanos, clock.getNanos(), state.version(), state.files()));
+    HistoryChecker.checkHistory(history, state.log(), workload.cleanup(), Seconds.toNanos(workload.durationS()), findings);
+    commitCount.addAndGet(state.log().size());
+    liveFileCount.addAndGet(state.files().fileCount());
+  }
+
+  private void addCheckFields(ObjectNode report) {
+    report.put("cleanup_deleted_ratio", findings.getDeletedRatio());
+    report.put("garbage_file_count", findings.getGarbageFileCount());
+    report.put("commit_count", commitCount.get());
+    report.put("checked_read_count", tables.stream().mapToLong(table -> table.history().getReads().size()).sum());
+    report.putPOJO("commit_outcomes", HistoryReport.countOutcomes(tables));
+    report.put("unjustified_refusal_count", findings.getUnjustifiedRefusalCount());
+    report.putPOJO("snapshot_age", HistoryReport.summarizeSnapshotAges(tables, workload.durationS()));
+    report.putPOJO("violations", findings.getViolationCounts());
+    report.putPOJO("violation_examples", findings.getExamples());
+  }
+
+  private void addResourceFields(ObjectNode report, Measurements measurements) {
+    Map<RequestKind, Long> requestCounts = environment.getMonitor().getRequestCounts();
+    Long logWriteCount = requestCounts.get(RequestKind.CONDITIONAL_PUT);
+    report.put("log_writes_per_commit", logWriteCount == null ? null : divide(logWriteCount, commitCount.get()));
+    ObjectNode requestsPerCommit = report.putObject("storage_requests_per_commit");
+    requestCounts.forEach((kind, count) -> requestsPerCommit.put(kind.name().toLowerCase(Locale.ROOT), divide(count, commitCount.get())));
+    report.putPOJO("storage_request_counts", requestCounts);
+    report.putPOJO("mean_core_counts", environment.getMonitor().getMeanCoreCounts());
+    report.putPOJO("generator_lag", Summary.summarizeLatencies(Arrays.stream(measurements.getTimerLagNanos()), workload.durationS()));
+    report.putPOJO("errors", measurements.getErrorCounts());
+    report.putPOJO("skipped_faults", environment.getSkippedFaults());
+  }
+
+  private static @Nullable Double divide(long dividend, long divisor) {
+    return divisor == 0 ? null : Math.round(1000.0 * dividend / divisor) / 1000.0;
+  }
+}

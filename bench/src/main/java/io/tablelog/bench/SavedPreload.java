@@ -1,0 +1,77 @@
+/** A directory with the disks of a stopped cluster after a preload, and the model of its tables. */
+final class SavedPreload {
+  private static final String TABLE_PREFIX = "bench";
+
+  private final Path directory;
+  private final Workload workload;
+  private final RunOptions options;
+  private final int storageNodeCount;
+
+  SavedPreload(Path directory, Workload workload, RunOptions options, int storageNodeCount) {
+    this.directory = directory;
+    this.workload = workload;
+    this.options = options;
+    this.storageNodeCount = storageNodeCount;
+  }
+
+  /** Copies the disks into a cluster that has not started. Runs the preload first if none is saved. */
+  List<LoadedTable> restorePreload(Path clusterDirectory) throws IOException {
+    Path descriptionFile = directory.resolve("description.txt");
+    if (!Files.exists(descriptionFile)) {
+      savePreload();
+      Files.writeString(descriptionFile, describePreload());
+    }
+    checkArgument(
+        Files.readString(descriptionFile).equals(describePreload()),
+        "%s holds another preload; this run needs:\n%s", directory, describePreload());
+    copyDisks(clusterDirectory);
+    List<LoadedTable> tables = new ArrayList<>();
+    try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(getModelFile()), 1 << 20))) {
+      for (TablePreloads.TablePlan plan : TablePreloads.planTables(workload, TABLE_PREFIX)) {
+        tables.add(plan.withPreload(Preload.readFrom(input)));
+      }
+    }
+    return tables;
+  }
+
+  private void savePreload() throws IOException {
+    try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
+      checkArgument(entries.findAny().isEmpty(), "%s is not empty and holds no complete preload", directory);
+    }
+    try (OwnedCluster owned = new OwnedCluster(getClusterDirectory(), /* deletesDirectory= */ false);
+        BenchEnvironment environment = BenchEnvironment.ofCluster(owned.startCluster(new ClusterSettings(storageNodeCount, 0, "none")));
+        DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(getModelFile()), 1 << 20))) {
+      for (LoadedTable table : TablePreloads.preloadTables(workload, TABLE_PREFIX, environment, options)) {
+        table.history().getPreload().writeTo(output);
+      }
+    }
+  }
+
+  private void copyDisks(Path clusterDirectory) throws IOException {
+    Path source = getClusterDirectory();
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.filter(Files::isRegularFile).map(source::relativize).toList()) {
+        // A node's disk is NODE/data. The other files describe the stopped processes.
+        if (file.getNameCount() > 2 && file.getName(1).toString().equals("data")) {
+          MoreFiles.createParentDirectories(clusterDirectory.resolve(file));
+          Files.copy(source.resolve(file), clusterDirectory.resolve(file));
+        }
+      }
+    }
+  }
+
+  private String describePreload() {
+    return "system=%s storage_nodes=%d seed=%d\n".formatted(options.systemName, storageNodeCount, workload.seed())
+        + workload.tables().stream()
+            .map(group -> "count=%d file_count=%d partition_count=%d log_entry_count=%d\n".formatted(group.count(), group.fileCount(), group.partitionCount(), group.logEntryCount()))
+            .collect(Collectors.joining());
+  }
+
+  private Path getClusterDirectory() {
+    return directory.resolve("cluster");
+  }
+
+  private Path getModelFile() {
+    return directory.resolve("model.bin");
+  }
+}

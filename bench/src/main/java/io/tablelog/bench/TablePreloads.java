@@ -1,0 +1,45 @@
+/** Creates the tables of a workload, or describes saved ones. */
+final class TablePreloads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TablePreloads.class);
+  private static final int CONCURRENT_TABLE_COUNT = 16;
+
+  /** One table of a workload, before its preload. */
+  record TablePlan(String name, TableGroup group, int firstGroupIndex, long seed) {
+    LoadedTable withPreload(Preload preload) {
+      return new LoadedTable(name, group, firstGroupIndex, new TableHistory(preload));
+    }
+  }
+
+  private TablePreloads() {}
+
+  static List<TablePlan> planTables(Workload workload, String namePrefix) {
+    List<TablePlan> plans = new ArrayList<>();
+    int firstGroupIndex = 0;
+    for (TableGroup group : workload.tables()) {
+      for (int copy = 0; copy < group.count(); copy++) {
+        plans.add(new TablePlan(namePrefix + "_" + plans.size(), group, firstGroupIndex, workload.seed() + ((long) plans.size() << 32)));
+      }
+      firstGroupIndex += group.listClientGroups().size();
+    }
+    return plans;
+  }
+
+  /** Preloads the tables with no injected latency. */
+  static List<LoadedTable> preloadTables(Workload workload, String namePrefix, BenchEnvironment environment, RunOptions options) throws IOException {
+    long startNanos = System.nanoTime();
+    environment.setProfile("none");
+    ExecutorService threads = Executors.newFixedThreadPool(CONCURRENT_TABLE_COUNT);
+    try (SystemUnderTest system = options.openSystem(environment, workload)) {
+      List<LoadedTable> tables =
+          Futures.mapConcurrently(
+                  planTables(workload, namePrefix),
+                  CONCURRENT_TABLE_COUNT,
+                  plan -> CompletableFuture.supplyAsync(() -> plan.withPreload(system.preloadTable(plan.name(), plan.group(), plan.seed())), threads))
+              .join();
+      LOGGER.info("Preloaded {} tables in {} s", tables.size(), TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+      return tables;
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+}
