@@ -1,3 +1,40 @@
+package io.tablelog.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tablelog.bench.check.Findings;
+import io.tablelog.bench.check.HistoryChecker;
+import io.tablelog.bench.driver.SystemUnderTest;
+import io.tablelog.bench.environment.BenchEnvironment;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.history.ReadCall;
+import io.tablelog.bench.history.TableHistory;
+import io.tablelog.bench.load.LoadGenerator;
+import io.tablelog.bench.load.LoadedTable;
+import io.tablelog.bench.load.Measurements;
+import io.tablelog.bench.load.RunClock;
+import io.tablelog.bench.report.HistoryReport;
+import io.tablelog.bench.report.LatencyReport;
+import io.tablelog.bench.report.Summary;
+import io.tablelog.bench.workload.Seconds;
+import io.tablelog.bench.workload.Workload;
+import io.tablelog.cli.framework.Json;
+import io.tablelog.simulator.fault.RequestKind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Runs a workload on preloaded tables, checks the history, and builds the report. */
 final class BenchRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(BenchRun.class);
@@ -11,7 +48,11 @@ final class BenchRun {
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong liveFileCount = new AtomicLong();
 
-  BenchRun(Workload workload, RunOptions options, BenchEnvironment environment, List<LoadedTable> tables) {
+  BenchRun(
+      Workload workload,
+      RunOptions options,
+      BenchEnvironment environment,
+      List<LoadedTable> tables) {
     this.workload = workload;
     this.options = options;
     this.environment = environment;
@@ -23,8 +64,12 @@ final class BenchRun {
     try (SystemUnderTest system = options.openSystem(environment, workload)) {
       LOGGER.info("Running the load for {} s", workload.durationS());
       environment.getMonitor().startMonitoring();
-      ReadCall.Consistency consistency = options.maxStaleness.isZero() ? ReadCall.Consistency.LINEARIZABLE : ReadCall.Consistency.MONOTONIC;
-      Measurements measurements = new LoadGenerator(workload, system, environment, clock, consistency).runLoad(tables);
+      ReadCall.Consistency consistency =
+          options.maxStaleness.isZero()
+              ? ReadCall.Consistency.LINEARIZABLE
+              : ReadCall.Consistency.MONOTONIC;
+      Measurements measurements =
+          new LoadGenerator(workload, system, environment, clock, consistency).runLoad(tables);
       environment.getMonitor().stopMonitoring();
       system.stopClients();
       LatencyReport latencies = new LatencyReport(workload, measurements.getSamples());
@@ -35,9 +80,11 @@ final class BenchRun {
       }
 
       OptionalLong serverBytes = environment.getMonitor().measureServerBytes();
-      LoadedTable largestTable = Collections.max(tables, Comparator.comparingInt(table -> table.group().fileCount()));
+      LoadedTable largestTable =
+          Collections.max(tables, Comparator.comparingInt(table -> table.group().fileCount()));
       Summary oldBatchReruns = OldBatchProbe.rerunSampledBatches(system, largestTable, clock);
-      ColdStartProbe coldStart = new ColdStartProbe(options.systemName, environment, largestTable, measurements);
+      ColdStartProbe coldStart =
+          new ColdStartProbe(options.systemName, environment, largestTable, measurements);
       if (!options.skipsColdStart) {
         coldStart.measureReads(clock);
       }
@@ -50,7 +97,9 @@ final class BenchRun {
       report.put("violation_count", findings.getViolationCount());
       latencyFields.forEach(report::putPOJO);
       report.set("cold_start", coldStart.getFields());
-      report.put("server_bytes_per_file", serverBytes.isPresent() ? divide(serverBytes.getAsLong(), liveFileCount.get()) : null);
+      report.put(
+          "server_bytes_per_file",
+          serverBytes.isPresent() ? divide(serverBytes.getAsLong(), liveFileCount.get()) : null);
       report.putPOJO("old_batch_rerun", oldBatchReruns);
       addCheckFields(report);
       addResourceFields(report, measurements);
@@ -72,14 +121,27 @@ final class BenchRun {
     TableHistory history = table.history();
     Instant startTime = Instant.now().minusNanos(clock.getNanos());
     try {
-      environment.visitDeletions(table.name(), (path, time) -> history.recordDeletion(path, Duration.between(startTime, time).toNanos()));
+      environment.visitDeletions(
+          table.name(),
+          (path, time) ->
+              history.recordDeletion(path, Duration.between(startTime, time).toNanos()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     long sentNanos = clock.getNanos();
-    SystemUnderTest.FinalState state = system.readFinalState(table.name(), history.getPreload().version());
-    history.recordRead(new ReadCall("final-scan", ReadCall.Consistency.LINEARIZABLE, FileQuery.ALL_FILES, sentNanos, clock.getNanos(), state.version(), state.files()));
-    HistoryChecker.checkHistory(history, state.log(), workload.cleanup(), Seconds.toNanos(workload.durationS()), findings);
+    SystemUnderTest.FinalState state =
+        system.readFinalState(table.name(), history.getPreload().version());
+    history.recordRead(
+        new ReadCall(
+            "final-scan",
+            ReadCall.Consistency.LINEARIZABLE,
+            FileQuery.ALL_FILES,
+            sentNanos,
+            clock.getNanos(),
+            state.version(),
+            state.files()));
+    HistoryChecker.checkHistory(
+        history, state.log(), workload.cleanup(), Seconds.toNanos(workload.durationS()), findings);
     commitCount.addAndGet(state.log().size());
     liveFileCount.addAndGet(state.files().fileCount());
   }
@@ -88,10 +150,13 @@ final class BenchRun {
     report.put("cleanup_deleted_ratio", findings.getDeletedRatio());
     report.put("garbage_file_count", findings.getGarbageFileCount());
     report.put("commit_count", commitCount.get());
-    report.put("checked_read_count", tables.stream().mapToLong(table -> table.history().getReads().size()).sum());
+    report.put(
+        "checked_read_count",
+        tables.stream().mapToLong(table -> table.history().getReads().size()).sum());
     report.putPOJO("commit_outcomes", HistoryReport.countOutcomes(tables));
     report.put("unjustified_refusal_count", findings.getUnjustifiedRefusalCount());
-    report.putPOJO("snapshot_age", HistoryReport.summarizeSnapshotAges(tables, workload.durationS()));
+    report.putPOJO(
+        "snapshot_age", HistoryReport.summarizeSnapshotAges(tables, workload.durationS()));
     report.putPOJO("violations", findings.getViolationCounts());
     report.putPOJO("violation_examples", findings.getExamples());
   }
@@ -99,12 +164,20 @@ final class BenchRun {
   private void addResourceFields(ObjectNode report, Measurements measurements) {
     Map<RequestKind, Long> requestCounts = environment.getMonitor().getRequestCounts();
     Long logWriteCount = requestCounts.get(RequestKind.CONDITIONAL_PUT);
-    report.put("log_writes_per_commit", logWriteCount == null ? null : divide(logWriteCount, commitCount.get()));
+    report.put(
+        "log_writes_per_commit",
+        logWriteCount == null ? null : divide(logWriteCount, commitCount.get()));
     ObjectNode requestsPerCommit = report.putObject("storage_requests_per_commit");
-    requestCounts.forEach((kind, count) -> requestsPerCommit.put(kind.name().toLowerCase(Locale.ROOT), divide(count, commitCount.get())));
+    requestCounts.forEach(
+        (kind, count) ->
+            requestsPerCommit.put(
+                kind.name().toLowerCase(Locale.ROOT), divide(count, commitCount.get())));
     report.putPOJO("storage_request_counts", requestCounts);
     report.putPOJO("mean_core_counts", environment.getMonitor().getMeanCoreCounts());
-    report.putPOJO("generator_lag", Summary.summarizeLatencies(Arrays.stream(measurements.getTimerLagNanos()), workload.durationS()));
+    report.putPOJO(
+        "generator_lag",
+        Summary.summarizeLatencies(
+            Arrays.stream(measurements.getTimerLagNanos()), workload.durationS()));
     report.putPOJO("errors", measurements.getErrorCounts());
     report.putPOJO("skipped_faults", environment.getSkippedFaults());
   }

@@ -1,3 +1,21 @@
+package io.tablelog.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tablelog.bench.environment.BenchEnvironment;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.history.ReadCall;
+import io.tablelog.bench.load.LoadedTable;
+import io.tablelog.bench.load.Measurements;
+import io.tablelog.bench.load.RunClock;
+import io.tablelog.cli.cluster.Processes;
+import io.tablelog.cli.framework.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
 /** Runs {@link ColdStartMain} on one table, and collects the report's {@code cold_start} object. */
 final class ColdStartProbe {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -9,7 +27,11 @@ final class ColdStartProbe {
   private final int partition;
   private final ObjectNode fields = Json.MAPPER.createObjectNode();
 
-  ColdStartProbe(String systemName, BenchEnvironment environment, LoadedTable table, Measurements measurements) {
+  ColdStartProbe(
+      String systemName,
+      BenchEnvironment environment,
+      LoadedTable table,
+      Measurements measurements) {
     this.systemName = systemName;
     this.environment = environment;
     this.table = table;
@@ -24,8 +46,17 @@ final class ColdStartProbe {
     runOperation(ColdStartMain.Operation.PLAN)
         .ifPresent(
             plan ->
-                table.history().recordRead(
-                    new ReadCall("cold-start", ReadCall.Consistency.LINEARIZABLE, FileQuery.ofPartitions(partition, partition + 1), sentNanos, clock.getNanos(), plan.version(), plan.files())));
+                table
+                    .history()
+                    .recordRead(
+                        new ReadCall(
+                            "cold-start",
+                            ReadCall.Consistency.LINEARIZABLE,
+                            FileQuery.ofPartitions(partition, partition + 1),
+                            sentNanos,
+                            clock.getNanos(),
+                            plan.version(),
+                            plan.files())));
     runOperation(ColdStartMain.Operation.FULL_INDEX);
   }
 
@@ -38,19 +69,30 @@ final class ColdStartProbe {
     return fields;
   }
 
-  private Optional<ColdStartMain.Result> runOperation(ColdStartMain.Operation operation) throws InterruptedException {
+  private Optional<ColdStartMain.Result> runOperation(ColdStartMain.Operation operation)
+      throws InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
-                Processes.buildJavaCommand(List.of(), ColdStartMain.class, List.of(systemName, environment.getWarehouse(), table.name(), operation.name(), Integer.toString(partition))))
+                Processes.buildJavaCommand(
+                    List.of(),
+                    ColdStartMain.class.getName(),
+                    List.of(
+                        systemName,
+                        environment.getWarehouse(),
+                        table.name(),
+                        operation.name(),
+                        Integer.toString(partition))))
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().putAll(environment.getVariables());
     try {
       Process process = builder.start();
       try {
         if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS) || process.exitValue() != 0) {
-          throw new IOException("The cold start of %s failed or exceeded %s".formatted(operation, TIMEOUT));
+          throw new IOException(
+              "The cold start of %s failed or exceeded %s".formatted(operation, TIMEOUT));
         }
-        ColdStartMain.Result result = Json.MAPPER.readValue(process.getInputStream(), ColdStartMain.Result.class);
+        ColdStartMain.Result result =
+            Json.MAPPER.readValue(process.getInputStream(), ColdStartMain.Result.class);
         String name = operation.name().toLowerCase(Locale.ROOT);
         fields.put(name + "_ms", result.elapsedMs());
         if (result.repeatedMs() > 0) {

@@ -1,3 +1,26 @@
+package io.tablelog.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.MoreFiles;
+import io.tablelog.bench.environment.BenchEnvironment;
+import io.tablelog.bench.history.Preload;
+import io.tablelog.bench.load.LoadedTable;
+import io.tablelog.bench.workload.Workload;
+import io.tablelog.cli.cluster.ClusterSettings;
+import io.tablelog.cli.cluster.LocalCluster;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** A directory with the disks of a stopped cluster after a preload, and the model of its tables. */
 final class SavedPreload {
   private static final String TABLE_PREFIX = "bench";
@@ -14,8 +37,10 @@ final class SavedPreload {
     this.storageNodeCount = storageNodeCount;
   }
 
-  /** Copies the disks into a cluster that has not started. Runs the preload first if none is saved. */
-  List<LoadedTable> restorePreload(Path clusterDirectory) throws IOException {
+  /**
+   * Copies the disks into a cluster that has not started. Runs the preload first if none is saved.
+   */
+  List<LoadedTable> restorePreload(Path clusterDirectory) throws IOException, InterruptedException {
     Path descriptionFile = directory.resolve("description.txt");
     if (!Files.exists(descriptionFile)) {
       savePreload();
@@ -23,10 +48,14 @@ final class SavedPreload {
     }
     checkArgument(
         Files.readString(descriptionFile).equals(describePreload()),
-        "%s holds another preload; this run needs:\n%s", directory, describePreload());
+        "%s holds another preload; this run needs:\n%s",
+        directory,
+        describePreload());
     copyDisks(clusterDirectory);
     List<LoadedTable> tables = new ArrayList<>();
-    try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(getModelFile()), 1 << 20))) {
+    try (DataInputStream input =
+        new DataInputStream(
+            new BufferedInputStream(Files.newInputStream(getModelFile()), 1 << 20))) {
       for (TablePreloads.TablePlan plan : TablePreloads.planTables(workload, TABLE_PREFIX)) {
         tables.add(plan.withPreload(Preload.readFrom(input)));
       }
@@ -34,14 +63,20 @@ final class SavedPreload {
     return tables;
   }
 
-  private void savePreload() throws IOException {
+  private void savePreload() throws IOException, InterruptedException {
     try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
-      checkArgument(entries.findAny().isEmpty(), "%s is not empty and holds no complete preload", directory);
+      checkArgument(
+          entries.findAny().isEmpty(), "%s is not empty and holds no complete preload", directory);
     }
-    try (OwnedCluster owned = new OwnedCluster(getClusterDirectory(), /* deletesDirectory= */ false);
-        BenchEnvironment environment = BenchEnvironment.ofCluster(owned.startCluster(new ClusterSettings(storageNodeCount, 0, "none")));
-        DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(getModelFile()), 1 << 20))) {
-      for (LoadedTable table : TablePreloads.preloadTables(workload, TABLE_PREFIX, environment, options)) {
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                getClusterDirectory(), new ClusterSettings(storageNodeCount, 0, "none"));
+        BenchEnvironment environment = BenchEnvironment.ofCluster(cluster);
+        DataOutputStream output =
+            new DataOutputStream(
+                new BufferedOutputStream(Files.newOutputStream(getModelFile()), 1 << 20))) {
+      for (LoadedTable table :
+          TablePreloads.preloadTables(workload, TABLE_PREFIX, environment, options)) {
         table.history().getPreload().writeTo(output);
       }
     }
@@ -61,9 +96,17 @@ final class SavedPreload {
   }
 
   private String describePreload() {
-    return "system=%s storage_nodes=%d seed=%d\n".formatted(options.systemName, storageNodeCount, workload.seed())
+    return "system=%s storage_nodes=%d seed=%d\n"
+            .formatted(options.systemName, storageNodeCount, workload.seed())
         + workload.tables().stream()
-            .map(group -> "count=%d file_count=%d partition_count=%d log_entry_count=%d\n".formatted(group.count(), group.fileCount(), group.partitionCount(), group.logEntryCount()))
+            .map(
+                group ->
+                    "count=%d file_count=%d partition_count=%d log_entry_count=%d\n"
+                        .formatted(
+                            group.count(),
+                            group.fileCount(),
+                            group.partitionCount(),
+                            group.logEntryCount()))
             .collect(Collectors.joining());
   }
 

@@ -1,3 +1,10 @@
+package io.tablelog.bench;
+
+import com.google.common.collect.Lists;
+import io.tablelog.bench.driver.SystemProvider;
+import java.util.List;
+import java.util.ServiceLoader;
+
 /** Finds the systems under test that are on the class path. */
 final class SystemProviders {
   private SystemProviders() {}
@@ -7,6 +14,10 @@ final class SystemProviders {
     return providers.stream()
         .filter(provider -> provider.getName().equals(name))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("--system=%s must be one of %s".formatted(name, Lists.transform(providers, SystemProvider::getName))));
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--system=%s must be one of %s"
+                        .formatted(name, Lists.transform(providers, SystemProvider::getName))));
   }
 }

@@ -1,3 +1,22 @@
+package io.tablelog.bench;
+
+import io.tablelog.bench.driver.SystemUnderTest;
+import io.tablelog.bench.environment.BenchEnvironment;
+import io.tablelog.bench.history.Preload;
+import io.tablelog.bench.history.TableHistory;
+import io.tablelog.bench.load.LoadedTable;
+import io.tablelog.bench.workload.TableGroup;
+import io.tablelog.bench.workload.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Creates the tables of a workload, or describes saved ones. */
 final class TablePreloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(TablePreloads.class);
@@ -17,7 +36,12 @@ final class TablePreloads {
     int firstGroupIndex = 0;
     for (TableGroup group : workload.tables()) {
       for (int copy = 0; copy < group.count(); copy++) {
-        plans.add(new TablePlan(namePrefix + "_" + plans.size(), group, firstGroupIndex, workload.seed() + ((long) plans.size() << 32)));
+        plans.add(
+            new TablePlan(
+                namePrefix + "_" + plans.size(),
+                group,
+                firstGroupIndex,
+                workload.seed() + ((long) plans.size() << 32)));
       }
       firstGroupIndex += group.listClientGroups().size();
     }
@@ -25,7 +49,9 @@ final class TablePreloads {
   }
 
   /** Preloads the tables with no injected latency. */
-  static List<LoadedTable> preloadTables(Workload workload, String namePrefix, BenchEnvironment environment, RunOptions options) throws IOException {
+  static List<LoadedTable> preloadTables(
+      Workload workload, String namePrefix, BenchEnvironment environment, RunOptions options)
+      throws IOException {
     long startNanos = System.nanoTime();
     environment.setProfile("none");
     ExecutorService threads = Executors.newFixedThreadPool(CONCURRENT_TABLE_COUNT);
@@ -34,9 +60,17 @@ final class TablePreloads {
           Futures.mapConcurrently(
                   planTables(workload, namePrefix),
                   CONCURRENT_TABLE_COUNT,
-                  plan -> CompletableFuture.supplyAsync(() -> plan.withPreload(system.preloadTable(plan.name(), plan.group(), plan.seed())), threads))
+                  plan ->
+                      CompletableFuture.supplyAsync(
+                          () ->
+                              plan.withPreload(
+                                  system.preloadTable(plan.name(), plan.group(), plan.seed())),
+                          threads))
               .join();
-      LOGGER.info("Preloaded {} tables in {} s", tables.size(), TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+      LOGGER.info(
+          "Preloaded {} tables in {} s",
+          tables.size(),
+          TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
       return tables;
     } finally {
       threads.shutdownNow();

@@ -144,7 +144,8 @@ abstract class PeerSystem implements SystemUnderTest {
   }
 
   private static ExecutorService createThreads() {
-    return Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("peer-%d").build());
+    return Executors.newCachedThreadPool(
+        new ThreadFactoryBuilder().setDaemon(true).setNameFormat("peer-%d").build());
   }
 
   static String formatBatch(BatchName batch) {

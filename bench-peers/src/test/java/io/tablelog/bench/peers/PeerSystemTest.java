@@ -21,6 +21,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class PeerSystemTest {
@@ -50,7 +51,8 @@ class PeerSystemTest {
     ObjectStore store = new MemoryObjectStore();
     try (SystemUnderTest system =
         provider.openSystem(
-            new SystemSettings(store, store, List.of(), workload.cleanup(), Duration.ZERO, Optional.empty()))) {
+            new SystemSettings(
+                store, store, List.of(), workload.cleanup(), Duration.ZERO, Optional.empty()))) {
       TableGroup group = workload.tables().get(0);
       TableHistory history = new TableHistory(system.preloadTable("t", group, workload.seed()));
       Measurements measurements =

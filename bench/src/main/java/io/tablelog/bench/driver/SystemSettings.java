@@ -4,6 +4,7 @@ import io.tablelog.bench.workload.CleanupSettings;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How to reach a system under test.
@@ -19,4 +20,5 @@ public record SystemSettings(
     ObjectStore cleanupStore,
     List<String> servers,
     CleanupSettings cleanup,
-    Duration maxStaleness, Optional<Integer> readServerCount) {}
+    Duration maxStaleness,
+    Optional<Integer> readServerCount) {}

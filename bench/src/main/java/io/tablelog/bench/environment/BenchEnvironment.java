@@ -1,4 +1,24 @@
+package io.tablelog.bench.environment;
+
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
+import io.tablelog.bench.load.Infrastructure;
+import io.tablelog.bench.workload.Fault;
+import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.simulator.SimulatorAdmin;
+import io.tablelog.simulator.fault.LatencyProfile;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /** The warehouse and the table servers of a run, with whatever control over them is available. */
 public final class BenchEnvironment implements Infrastructure, AutoCloseable {
@@ -15,7 +35,11 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
   private final FaultInjector faultInjector;
   private final Map<String, Instant> observedDeletions = new ConcurrentHashMap<>();
 
-  private BenchEnvironment(String warehouse, Map<String, String> variables, List<String> servers, Optional<LocalCluster> cluster) {
+  private BenchEnvironment(
+      String warehouse,
+      Map<String, String> variables,
+      List<String> servers,
+      Optional<LocalCluster> cluster) {
     this.warehouse = warehouse.replaceFirst("/+$", "");
     this.variables = variables;
     this.servers = servers;
@@ -24,21 +48,29 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
     this.admin =
         Optional.ofNullable(variables.get("TABLELOG_S3_ENDPOINTS"))
             .filter(endpoints -> warehouse.startsWith(S3_SCHEME))
-            .map(endpoints -> new SimulatorAdmin(Arrays.stream(endpoints.split(",")).map(URI::create).toList()));
+            .map(
+                endpoints ->
+                    new SimulatorAdmin(
+                        Arrays.stream(endpoints.split(",")).map(URI::create).toList()));
     this.monitor = new NodeMonitor(cluster, admin);
     this.faultInjector = new FaultInjector(cluster, admin, monitor);
   }
 
   /** Uses a local cluster, which the caller stops. */
   public static BenchEnvironment ofCluster(LocalCluster cluster) {
-    return new BenchEnvironment(cluster.getWarehouse(), cluster.getEnvironment(), cluster.getServerAddresses(), Optional.of(cluster));
+    return new BenchEnvironment(
+        cluster.getWarehouse(),
+        cluster.getEnvironment(),
+        cluster.getServerAddresses(),
+        Optional.of(cluster));
   }
 
   /**
    * Uses nodes that cannot be signalled. The store is taken to be the simulator if {@code
    * variables} has {@code TABLELOG_S3_ENDPOINTS}.
    */
-  public static BenchEnvironment ofWarehouse(String warehouse, Map<String, String> variables, List<String> servers) {
+  public static BenchEnvironment ofWarehouse(
+      String warehouse, Map<String, String> variables, List<String> servers) {
     return new BenchEnvironment(warehouse, variables, servers, Optional.empty());
   }
 
@@ -77,16 +109,21 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
         ObjectStore.class,
         (proxy, method, arguments) -> {
           if (method.getName().equals("delete")) {
-            ((List<?>) arguments[0]).forEach(key -> observedDeletions.putIfAbsent((String) key, Instant.now()));
+            ((List<?>) arguments[0])
+                .forEach(key -> observedDeletions.putIfAbsent((String) key, Instant.now()));
           }
           return method.invoke(store, arguments);
         });
   }
 
-  /** Passes the table-relative path and the time of each deletion in a table to {@code consumer}. */
-  public void visitDeletions(String tableName, BiConsumer<String, Instant> consumer) throws IOException {
+  /**
+   * Passes the table-relative path and the time of each deletion in a table to {@code consumer}.
+   */
+  public void visitDeletions(String tableName, BiConsumer<String, Instant> consumer)
+      throws IOException {
     String prefix = (admin.isPresent() ? getKeyPrefix() : "") + tableName + "/";
-    Map<String, Instant> deletions = admin.isPresent() ? admin.get().listDeletions(getBucket(), prefix) : observedDeletions;
+    Map<String, Instant> deletions =
+        admin.isPresent() ? admin.get().listDeletions(getBucket(), prefix) : observedDeletions;
     deletions.forEach(
         (key, time) -> {
           if (key.startsWith(prefix)) {

@@ -1,3 +1,26 @@
+package io.tablelog.bench.environment;
+
+import com.google.common.collect.Lists;
+import io.tablelog.bench.workload.Fault;
+import io.tablelog.bench.workload.Seconds;
+import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.cli.cluster.NodeRole;
+import io.tablelog.simulator.SimulatorAdmin;
+import io.tablelog.simulator.fault.Faults;
+import io.tablelog.simulator.fault.LatencyProfile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Applies node faults with signals, and storage faults through the simulator. */
 final class FaultInjector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
@@ -11,7 +34,8 @@ final class FaultInjector {
   private final List<Fault> activeStorageFaults = new ArrayList<>();
   private volatile LatencyProfile profile = LatencyProfile.NONE;
 
-  FaultInjector(Optional<LocalCluster> cluster, Optional<SimulatorAdmin> admin, NodeMonitor monitor) {
+  FaultInjector(
+      Optional<LocalCluster> cluster, Optional<SimulatorAdmin> admin, NodeMonitor monitor) {
     this.cluster = cluster;
     this.admin = admin;
     this.monitor = monitor;
@@ -56,10 +80,15 @@ final class FaultInjector {
   }
 
   /** Starts the nodes together, because a storage node is ready only when its peers answer. */
-  private void restoreNodes(LocalCluster localCluster, List<String> nodes, Fault fault) throws IOException {
+  private void restoreNodes(LocalCluster localCluster, List<String> nodes, Fault fault)
+      throws IOException {
     Futures.collect(
             nodes.stream()
-                .map(node -> CompletableFuture.runAsync(() -> restoreNode(localCluster, node, fault), task -> new Thread(task).start()))
+                .map(
+                    node ->
+                        CompletableFuture.runAsync(
+                            () -> restoreNode(localCluster, node, fault),
+                            task -> new Thread(task).start()))
                 .toList())
         .join();
     synchronized (faultedNodes) {
@@ -72,18 +101,27 @@ final class FaultInjector {
   }
 
   private static void restoreNode(LocalCluster localCluster, String node, Fault fault) {
-    if (fault.action() == Fault.Action.PAUSE) {
-      localCluster.resumeNode(node);
-    } else {
-      localCluster.startNode(node);
+    try {
+      if (fault.action() == Fault.Action.PAUSE) {
+        localCluster.resumeNode(node);
+      } else {
+        localCluster.startNode(node);
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("Cannot restore " + node, e);
     }
   }
 
   private List<String> selectNodes(Fault fault) {
-    List<String> busiestFirst = monitor.rankNodes(fault.target() == Fault.Target.SERVICE_NODE ? NodeRole.SERVER : NodeRole.STORAGE);
+    List<String> busiestFirst =
+        monitor.rankNodes(
+            fault.target() == Fault.Target.SERVICE_NODE ? NodeRole.SERVER : NodeRole.STORAGE);
     synchronized (faultedNodes) {
       List<String> nodes =
-          busiestFirst.stream().filter(node -> !faultedNodes.contains(node)).limit(fault.target() == Fault.Target.STORAGE ? Integer.MAX_VALUE : fault.count()).toList();
+          busiestFirst.stream()
+              .filter(node -> !faultedNodes.contains(node))
+              .limit(fault.target() == Fault.Target.STORAGE ? Integer.MAX_VALUE : fault.count())
+              .toList();
       faultedNodes.addAll(nodes);
       return nodes;
     }
@@ -107,8 +145,13 @@ final class FaultInjector {
   private synchronized void updateStorageFaults(Runnable update) throws IOException {
     update.run();
     List<Fault.Action> actions = Lists.transform(activeStorageFaults, Fault::action);
-    admin.orElseThrow().setFaults(
-        Faults.NONE.withOutage(actions.contains(Fault.Action.OUTAGE)).withLostResponseRatio(actions.contains(Fault.Action.DROP_RESPONSES) ? LOST_RESPONSE_RATIO : 0));
+    admin
+        .orElseThrow()
+        .setFaults(
+            Faults.NONE
+                .withOutage(actions.contains(Fault.Action.OUTAGE))
+                .withLostResponseRatio(
+                    actions.contains(Fault.Action.DROP_RESPONSES) ? LOST_RESPONSE_RATIO : 0));
   }
 
   private void skipFault(Fault fault) {

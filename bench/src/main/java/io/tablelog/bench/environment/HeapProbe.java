@@ -1,5 +1,8 @@
+package io.tablelog.bench.environment;
+
 import com.sun.tools.attach.AttachNotSupportedException;
 import com.sun.tools.attach.VirtualMachine;
+import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
@@ -12,16 +15,21 @@ import javax.management.remote.JMXServiceURL;
 final class HeapProbe {
   private HeapProbe() {}
 
-  /** Runs a full collection in the process, and returns the bytes of its heap and direct buffers. */
+  /**
+   * Runs a full collection in the process, and returns the bytes of its heap and direct buffers.
+   */
   static long measureLiveBytes(long pid) {
     try {
       VirtualMachine machine = VirtualMachine.attach(Long.toString(pid));
-      try (JMXConnector connector = JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()))) {
+      try (JMXConnector connector =
+          JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()))) {
         MBeanServerConnection connection = connector.getMBeanServerConnection();
         MemoryMXBean memory = ManagementFactory.getPlatformMXBean(connection, MemoryMXBean.class);
         memory.gc();
         return memory.getHeapMemoryUsage().getUsed()
-            + ManagementFactory.getPlatformMXBeans(connection, BufferPoolMXBean.class).stream().mapToLong(BufferPoolMXBean::getMemoryUsed).sum();
+            + ManagementFactory.getPlatformMXBeans(connection, BufferPoolMXBean.class).stream()
+                .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                .sum();
       } finally {
         machine.detach();
       }

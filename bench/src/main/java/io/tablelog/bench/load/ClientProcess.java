@@ -66,7 +66,8 @@ final class ClientProcess {
 
   /** Returns the result of {@code step} on the event loop, once this process is running. */
   <T> CompletableFuture<T> continueAfter(CompletableFuture<T> step) {
-    return step.handle((result, failure) -> true).thenComposeAsync(unused -> resumed, loop)
+    return step.handle((result, failure) -> true)
+        .thenComposeAsync(unused -> resumed, loop)
         .thenCompose(unused -> step);
   }
 

@@ -1,3 +1,13 @@
+package io.tablelog.bench.tablelog;
+
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.core.file.DataFile;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** A blind append. */
 final class AppendWrite extends TablelogWrite {
   private final Append append;

@@ -1,6 +1,23 @@
+package io.tablelog.bench.tablelog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.tablelog.bench.driver.SyntheticFile;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.workload.KeyRange;
+import io.tablelog.bench.workload.PartitionRange;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+
 /** Converts the benchmark's files and queries to Tablelog's types. */
 final class BenchSchema {
-  static final TableDefinition DEFINITION = TableDefinition.parse("part int, key double, id bigint, seen timestamp, tag string", "part");
+  static final TableDefinition DEFINITION =
+      TableDefinition.parse("part int, key double, id bigint, seen timestamp, tag string", "part");
 
   private static final int PART = getFieldId(0);
   private static final int KEY = getFieldId(1);
@@ -17,10 +34,22 @@ final class BenchSchema {
         .setRowCount(file.rowCount())
         .setHasFieldIds(true)
         .addPartitionValue(PART, Value.ofLong(file.partition()))
-        .addStatistics(new ColumnStatistics(KEY, 0, 0, Value.ofDouble(file.keyMinimum()), Value.ofDouble(file.getKeyMaximum())))
-        .addStatistics(new ColumnStatistics(ID, 0, 0, Value.ofLong(file.idMinimum()), Value.ofLong(file.idMaximum())))
-        .addStatistics(new ColumnStatistics(SEEN, 0, 0, Value.ofLong(file.seenMinimumMicros()), Value.ofLong(file.seenMaximumMicros())))
-        .addStatistics(new ColumnStatistics(TAG, 0, 0, Value.ofString(file.tagMinimum()), Value.ofString(file.tagMaximum())))
+        .addStatistics(
+            new ColumnStatistics(
+                KEY, 0, 0, Value.ofDouble(file.keyMinimum()), Value.ofDouble(file.getKeyMaximum())))
+        .addStatistics(
+            new ColumnStatistics(
+                ID, 0, 0, Value.ofLong(file.idMinimum()), Value.ofLong(file.idMaximum())))
+        .addStatistics(
+            new ColumnStatistics(
+                SEEN,
+                0,
+                0,
+                Value.ofLong(file.seenMinimumMicros()),
+                Value.ofLong(file.seenMaximumMicros())))
+        .addStatistics(
+            new ColumnStatistics(
+                TAG, 0, 0, Value.ofString(file.tagMinimum()), Value.ofString(file.tagMaximum())))
         .build();
   }
 
@@ -44,18 +73,24 @@ final class BenchSchema {
     if (query.equals(FileQuery.ALL_FILES)) {
       return Predicates.alwaysTrue();
     }
-    Predicate partitions = Predicates.or(Lists.transform(query.partitions(), BenchSchema::createPartitionPredicate));
+    Predicate partitions =
+        Predicates.or(Lists.transform(query.partitions(), BenchSchema::createPartitionPredicate));
     KeyRange keys = query.keys();
     if (keys.equals(KeyRange.UNBOUNDED)) {
       return partitions;
     }
     return keys.equals(KeyRange.ofKey(keys.first()))
         ? Predicates.and(partitions, Predicates.equal("key", keys.first()))
-        : Predicates.and(partitions, Predicates.greaterThanOrEqual("key", keys.first()), Predicates.lessThan("key", keys.end()));
+        : Predicates.and(
+            partitions,
+            Predicates.greaterThanOrEqual("key", keys.first()),
+            Predicates.lessThan("key", keys.end()));
   }
 
   private static Predicate createPartitionPredicate(PartitionRange range) {
-    return range.getSize() == 1 ? Predicates.equal("part", range.first()) : Predicates.between("part", range.first(), range.end() - 1);
+    return range.getSize() == 1
+        ? Predicates.equal("part", range.first())
+        : Predicates.between("part", range.first(), range.end() - 1);
   }
 
   private static int getFieldId(int columnIndex) {

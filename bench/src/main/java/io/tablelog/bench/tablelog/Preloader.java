@@ -1,3 +1,30 @@
+package io.tablelog.bench.tablelog;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.bench.driver.SyntheticFile;
+import io.tablelog.bench.history.BatchName;
+import io.tablelog.bench.history.FileArray;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.history.Preload;
+import io.tablelog.bench.workload.TableGroup;
+import io.tablelog.client.AsyncTable;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Fills a new table through the real commit loop, which runs in this process. */
 final class Preloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(Preloader.class);
@@ -17,7 +44,10 @@ final class Preloader {
     this.group = group;
     this.seed = seed;
     // Files need commits even if the workload asks for no history.
-    commitCount = group.logEntryCount() > 0 ? group.logEntryCount() : (group.fileCount() + MAX_FILES_PER_EXTRA_COMMIT - 1) / MAX_FILES_PER_EXTRA_COMMIT;
+    commitCount =
+        group.logEntryCount() > 0
+            ? group.logEntryCount()
+            : (group.fileCount() + MAX_FILES_PER_EXTRA_COMMIT - 1) / MAX_FILES_PER_EXTRA_COMMIT;
     files = new FileArray(group.fileCount());
   }
 
@@ -26,7 +56,10 @@ final class Preloader {
       Table table = catalog.createTable(tableName, BenchSchema.DEFINITION);
       // Each writer has a lease, and a small table gets few.
       int writerCount = Math.min(WRITER_COUNT, 1 + commitCount / 100);
-      List<AsyncTable> writers = Stream.generate(() -> catalog.loadTable(tableName).getAsync()).limit(writerCount).toList();
+      List<AsyncTable> writers =
+          Stream.generate(() -> catalog.loadTable(tableName).getAsync())
+              .limit(writerCount)
+              .toList();
       for (int first = 0; first < commitCount; first += COMMITS_PER_CLEANUP) {
         int end = (int) Math.min(commitCount, (long) first + COMMITS_PER_CLEANUP);
         commitRange(writers, first, end);
@@ -45,10 +78,19 @@ final class Preloader {
     Supplier<CompletableFuture<Boolean>> commitNext =
         () -> {
           int commitIndex = nextCommit.getAndIncrement();
-          return commitIndex < endCommit ? commitBatch(writers, commitIndex).thenApply(unused -> true) : completedFuture(false);
+          return commitIndex < endCommit
+              ? commitBatch(writers, commitIndex).thenApply(unused -> true)
+              : completedFuture(false);
         };
-    int concurrency = (int) Math.max(4, Math.min(MAX_CONCURRENT_COMMITS, 100_000L * commitCount / Math.max(1, group.fileCount())));
-    Futures.collect(Stream.generate(() -> Futures.loop(commitNext)).limit(concurrency).toList()).join();
+    int concurrency =
+        (int)
+            Math.max(
+                4,
+                Math.min(
+                    MAX_CONCURRENT_COMMITS,
+                    100_000L * commitCount / Math.max(1, group.fileCount())));
+    Futures.collect(Stream.generate(() -> Futures.loop(commitNext)).limit(concurrency).toList())
+        .join();
   }
 
   private CompletableFuture<Void> commitBatch(List<AsyncTable> writers, int commitIndex) {
@@ -65,7 +107,8 @@ final class Preloader {
             })
         .thenAccept(
             answer -> {
-              checkState(answer.isAcknowledged(), "The preload's commit of %s gave %s", batch, answer);
+              checkState(
+                  answer.isAcknowledged(), "The preload's commit of %s gave %s", batch, answer);
               if (commitIndex % (commitCount / SAMPLED_BATCH_COUNT + 1) == 0) {
                 sampledBatches.put(batch, answer.version());
               }
@@ -74,13 +117,19 @@ final class Preloader {
 
   private void addFiles(AppendWrite write, long commitIndex) {
     List<SyntheticFile> added =
-        LongStream.range(group.fileCount() * commitIndex / commitCount, group.fileCount() * (commitIndex + 1) / commitCount)
-            .mapToObj(fileIndex -> SyntheticFile.createPreloadedFile(seed, (int) fileIndex, group.partitionCount()))
+        LongStream.range(
+                group.fileCount() * commitIndex / commitCount,
+                group.fileCount() * (commitIndex + 1) / commitCount)
+            .mapToObj(
+                fileIndex ->
+                    SyntheticFile.createPreloadedFile(
+                        seed, (int) fileIndex, group.partitionCount()))
             .toList();
     long[] pathHashes = write.addFiles(added).stream().mapToLong(FileDigest::hashPath).toArray();
     synchronized (files) {
       for (int index = 0; index < pathHashes.length; index++) {
-        files.addFile(pathHashes[index], added.get(index).partition(), added.get(index).keyMinimum());
+        files.addFile(
+            pathHashes[index], added.get(index).partition(), added.get(index).keyMinimum());
       }
     }
   }

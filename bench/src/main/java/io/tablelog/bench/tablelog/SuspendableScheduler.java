@@ -1,3 +1,15 @@
+package io.tablelog.bench.tablelog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /** Holds the timers of one simulated client while that client is paused or dead. */
 final class SuspendableScheduler implements Scheduler {
   private final Scheduler system = SystemScheduler.getInstance();

@@ -1,5 +1,26 @@
+package io.tablelog.bench.tablelog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.bench.driver.PendingWrite;
+import io.tablelog.bench.driver.ScanAnswer;
+import io.tablelog.bench.driver.TableClient;
+import io.tablelog.bench.history.FileQuery;
+import io.tablelog.bench.workload.ReadSet;
+import io.tablelog.client.AsyncTable;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.ScanPlan;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
 /** One simulated client: a table handle with its own lease and its own timers. */
-record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration maxStaleness) implements TableClient {
+record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration maxStaleness)
+    implements TableClient {
   @Override
   public CompletableFuture<PendingWrite> beginAppend() {
     return table.beginAppend().thenApply(AppendWrite::new);
@@ -13,12 +34,20 @@ record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration
             transaction ->
                 scanFiles(transaction, BenchSchema.createPredicate(query), readSet)
                     .<PendingWrite>thenApply(files -> new TransactionWrite(transaction, files))
-                    .exceptionallyCompose(failure -> transaction.close().thenCompose(unused -> CompletableFuture.failedFuture(failure))));
+                    .exceptionallyCompose(
+                        failure ->
+                            transaction
+                                .close()
+                                .thenCompose(unused -> CompletableFuture.failedFuture(failure))));
   }
 
-  private CompletableFuture<List<DataFile>> scanFiles(AsyncTransaction transaction, Predicate predicate, ReadSet readSet) {
+  private CompletableFuture<List<DataFile>> scanFiles(
+      AsyncTransaction transaction, Predicate predicate, ReadSet readSet) {
     return switch (readSet) {
-      case NONE -> table.planScanAt(predicate, transaction.getSnapshot().getVersion()).thenApply(ScanPlan::files);
+      case NONE ->
+          table
+              .planScanAt(predicate, transaction.getSnapshot().getVersion())
+              .thenApply(ScanPlan::files);
       case FILES -> transaction.scanFilesForCompaction(predicate);
       case PARTITIONS, PREDICATE -> transaction.scanFiles(predicate);
     };
@@ -42,6 +71,7 @@ record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration
   }
 
   private static ScanAnswer createAnswer(ScanPlan plan) {
-    return new ScanAnswer(plan.snapshot().getVersion(), () -> BenchSchema.computeDigest(plan.files()));
+    return new ScanAnswer(
+        plan.snapshot().getVersion(), () -> BenchSchema.computeDigest(plan.files()));
   }
 }

@@ -1,3 +1,10 @@
+package io.tablelog.bench.tablelog;
+
+import io.tablelog.bench.driver.SystemProvider;
+import io.tablelog.bench.driver.SystemSettings;
+import io.tablelog.bench.driver.SystemUnderTest;
+import io.tablelog.bench.workload.Workload;
+
 /** Provides {@link TablelogSystem}. */
 public final class TablelogProvider implements SystemProvider {
   @Override

@@ -1,4 +1,36 @@
+package io.tablelog.bench.tablelog;
+
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.tablelog.bench.driver.SystemSettings;
+import io.tablelog.bench.driver.SystemUnderTest;
+import io.tablelog.bench.driver.TableClient;
+import io.tablelog.bench.history.BatchName;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.history.LogEntry;
+import io.tablelog.bench.history.Preload;
+import io.tablelog.bench.workload.Seconds;
+import io.tablelog.bench.workload.TableGroup;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
+import io.tablelog.client.Change;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** Tablelog, through table servers or in direct mode. */
 final class TablelogSystem implements SystemUnderTest {
   /** The number of connections to each server that the clients of one role share. */
@@ -29,20 +61,33 @@ final class TablelogSystem implements SystemUnderTest {
     schedulers.add(scheduler);
     Catalog catalog;
     if (!settings.servers().isEmpty()) {
-      catalog = getCatalog(role.ordinal() * CATALOGS_PER_ROLE + clientCount.getAndIncrement() % CATALOGS_PER_ROLE);
+      catalog =
+          getCatalog(
+              role.ordinal() * CATALOGS_PER_ROLE
+                  + clientCount.getAndIncrement() % CATALOGS_PER_ROLE);
     } else if (role == ClientRole.DASHBOARD) {
       catalog = getCatalog(READ_ONLY_CATALOG_KEY);
     } else {
       // Direct writers that shared a catalog would share its commit loop, as if it were a server.
-      catalog = catalogs.computeIfAbsent(clientCount.getAndIncrement(), key -> createBuilder(settings.store()).setScheduler(scheduler).build());
+      catalog =
+          catalogs.computeIfAbsent(
+              clientCount.getAndIncrement(),
+              key -> createBuilder(settings.store()).setScheduler(scheduler).build());
     }
-    return new TablelogClient(catalog.loadTable(tableName, scheduler).getAsync(), scheduler, settings.maxStaleness());
+    return new TablelogClient(
+        catalog.loadTable(tableName, scheduler).getAsync(), scheduler, settings.maxStaleness());
   }
 
   @Override
   public void runCleanup(String tableName) {
-    Catalog catalog = catalogs.computeIfAbsent(CLEANUP_CATALOG_KEY, key -> createBuilder(settings.cleanupStore()).build());
-    cleanupTables.computeIfAbsent(tableName, catalog::loadTable).cleanup(CleanupOptions.DEFAULT.withRetention(Seconds.toDuration(settings.cleanup().retentionS())));
+    Catalog catalog =
+        catalogs.computeIfAbsent(
+            CLEANUP_CATALOG_KEY, key -> createBuilder(settings.cleanupStore()).build());
+    cleanupTables
+        .computeIfAbsent(tableName, catalog::loadTable)
+        .cleanup(
+            CleanupOptions.DEFAULT.withRetention(
+                Seconds.toDuration(settings.cleanup().retentionS())));
   }
 
   @Override
@@ -51,19 +96,26 @@ final class TablelogSystem implements SystemUnderTest {
     Snapshot head = table.getSnapshot();
     FileDigest files = BenchSchema.computeDigest(head.iterateFiles(Predicates.alwaysTrue()));
     List<LogEntry> log = new ArrayList<>();
-    for (Change change : table.readChanges(preloadVersion, head.getVersion(), Predicates.alwaysTrue())) {
+    for (Change change :
+        table.readChanges(preloadVersion, head.getVersion(), Predicates.alwaysTrue())) {
       BatchId batch = change.entry().batch();
       log.add(
           new LogEntry(
-              change.entry().version(), new BatchName(batch.writerId(), batch.batchNumber()),
-              BenchSchema.computeDigest(change.addedFiles()), BenchSchema.computeDigest(change.removedFiles())));
+              change.entry().version(),
+              new BatchName(batch.writerId(), batch.batchNumber()),
+              BenchSchema.computeDigest(change.addedFiles()),
+              BenchSchema.computeDigest(change.removedFiles())));
     }
     return new FinalState(head.getVersion(), files, log);
   }
 
   @Override
   public long loadFullIndex(String tableName) {
-    return Iterables.size(getCatalog(READ_ONLY_CATALOG_KEY).loadTable(tableName).getSnapshot().iterateFiles(Predicates.alwaysTrue()));
+    return Iterables.size(
+        getCatalog(READ_ONLY_CATALOG_KEY)
+            .loadTable(tableName)
+            .getSnapshot()
+            .iterateFiles(Predicates.alwaysTrue()));
   }
 
   @Override
@@ -74,7 +126,8 @@ final class TablelogSystem implements SystemUnderTest {
   @Override
   public void close() {
     schedulers.forEach(scheduler -> scheduler.setSuspended(false));
-    ExecutorService closers = Executors.newFixedThreadPool(16, new ThreadFactoryBuilder().setDaemon(true).build());
+    ExecutorService closers =
+        Executors.newFixedThreadPool(16, new ThreadFactoryBuilder().setDaemon(true).build());
     catalogs.values().forEach(catalog -> closers.execute(catalog::close));
     // An overloaded table can take minutes to release the leases, which expire in any case.
     MoreExecutors.shutdownAndAwaitTermination(closers, CLOSE_TIMEOUT);
@@ -85,7 +138,11 @@ final class TablelogSystem implements SystemUnderTest {
   }
 
   private CatalogBuilder createBuilder(ObjectStore store) {
-    CatalogBuilder builder = Catalog.builder().setObjectStore(store).setServers(settings.servers()).setLeaseTimeout(Seconds.toDuration(settings.cleanup().leaseTimeoutS()));
+    CatalogBuilder builder =
+        Catalog.builder()
+            .setObjectStore(store)
+            .setServers(settings.servers())
+            .setLeaseTimeout(Seconds.toDuration(settings.cleanup().leaseTimeoutS()));
     settings.readServerCount().ifPresent(builder::setReadServerCount);
     return builder;
   }

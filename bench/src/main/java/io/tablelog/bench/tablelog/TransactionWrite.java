@@ -1,3 +1,18 @@
+package io.tablelog.bench.tablelog;
+
+import io.tablelog.bench.driver.ScanAnswer;
+import io.tablelog.bench.history.FileArray;
+import io.tablelog.bench.history.FileDigest;
+import io.tablelog.bench.workload.KeyRange;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.core.file.DataFile;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** A transaction that has made one scan. */
 final class TransactionWrite extends TablelogWrite {
   private final AsyncTransaction transaction;
@@ -13,7 +28,8 @@ final class TransactionWrite extends TablelogWrite {
   @Override
   public ScanAnswer getScan() {
     List<DataFile> files = scannedFiles;
-    return new ScanAnswer(transaction.getSnapshot().getVersion(), () -> BenchSchema.computeDigest(files));
+    return new ScanAnswer(
+        transaction.getSnapshot().getVersion(), () -> BenchSchema.computeDigest(files));
   }
 
   @Override
@@ -29,7 +45,12 @@ final class TransactionWrite extends TablelogWrite {
     scannedFiles = List.of();
     transaction.removeFiles(selected);
     FileArray files = new FileArray(selected.size());
-    selected.forEach(file -> files.addFile(FileDigest.hashPath(file.getPath()), BenchSchema.getPartition(file), BenchSchema.getKeyMinimum(file)));
+    selected.forEach(
+        file ->
+            files.addFile(
+                FileDigest.hashPath(file.getPath()),
+                BenchSchema.getPartition(file),
+                BenchSchema.getKeyMinimum(file)));
     return new Removal(files, selected.stream().mapToLong(DataFile::getRowCount).sum());
   }
 

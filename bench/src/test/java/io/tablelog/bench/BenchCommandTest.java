@@ -1,0 +1,51 @@
+/** Runs workloads against real processes. */
+class BenchCommandTest {
+  @TempDir private Path directory;
+
+  @Test
+  void smokeWorkloadKeepsPromises() throws Exception {
+    JsonNode report = runBench(Path.of("..", "workloads", "smoke.json"));
+
+    assertThat(report.get("violation_count").asLong()).isZero();
+    assertThat(report.get("unjustified_refusal_count").asLong()).isZero();
+    assertThat(report.get("skipped_faults")).isEmpty();
+    assertThat(report.at("/append/count").asLong()).isPositive();
+    assertThat(report.get("checked_read_count").asLong()).isPositive();
+    assertThat(report.at("/commit_outcomes/duplicate").asLong()).isPositive();
+    assertThat(report.at("/groups/1/refused_count").asLong()).isZero();
+    assertThat(report.get("groups").findValuesAsText("kind")).containsExactly("writer", "merge", "merge", "merge", "dashboard");
+    assertThat(report.get("faults")).hasSize(3);
+    assertThat(report.get("cold_start")).allMatch(JsonNode::isNumber);
+  }
+
+  @Test
+  void everyFieldAndFaultRunsInDirectModeFromSavedPreload() throws Exception {
+    Path preload = directory.resolve("preload");
+
+    JsonNode report = runBench(Path.of("..", "workloads", "all-features.json"), "--table-servers=0", "--no-cold-start", "--preload=" + preload);
+
+    assertThat(report.get("violation_count").asLong()).isZero();
+    assertThat(report.get("unjustified_refusal_count").asLong()).isZero();
+    assertThat(report.get("commit_count").asLong()).isPositive();
+    assertThat(report.at("/old_batch_rerun/count").asLong()).isPositive();
+    assertThat(report.get("skipped_faults").findValuesAsText("target")).containsOnly("SERVICE_NODE");
+  }
+
+  private JsonNode runBench(Path workload, String... options) throws IOException, InterruptedException {
+    Path report = directory.resolve("report.json");
+    Path output = directory.resolve("output.txt");
+    List<String> arguments = new ArrayList<>(List.of("bench", workload.toString(), "--report=" + report));
+    arguments.addAll(List.of(options));
+    ProcessBuilder builder =
+        new ProcessBuilder(Processes.buildJavaCommand(List.of("-Xmx1g"), Main.class.getName(), arguments)).redirectErrorStream(true).redirectOutput(output.toFile());
+    builder.environment().keySet().removeIf(name -> name.startsWith("TABLELOG_"));
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor(10, TimeUnit.MINUTES)).isTrue();
+      assertThat(process.exitValue()).as(Files.readString(output)).isZero();
+    } finally {
+      process.destroy();
+    }
+    return Json.MAPPER.readTree(report.toFile());
+  }
+}
