@@ -7,6 +7,7 @@ import io.tablelog.bench.history.TableHistory;
 import io.tablelog.bench.load.LoadedTable;
 import io.tablelog.bench.workload.TableGroup;
 import io.tablelog.bench.workload.Workload;
+import io.tablelog.core.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

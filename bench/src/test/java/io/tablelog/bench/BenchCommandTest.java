@@ -1,3 +1,20 @@
+package io.tablelog.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.cli.Main;
+import io.tablelog.cli.cluster.Processes;
+import io.tablelog.cli.framework.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Runs workloads against real processes. */
 class BenchCommandTest {
   @TempDir private Path directory;
@@ -13,7 +30,8 @@ class BenchCommandTest {
     assertThat(report.get("checked_read_count").asLong()).isPositive();
     assertThat(report.at("/commit_outcomes/duplicate").asLong()).isPositive();
     assertThat(report.at("/groups/1/refused_count").asLong()).isZero();
-    assertThat(report.get("groups").findValuesAsText("kind")).containsExactly("writer", "merge", "merge", "merge", "dashboard");
+    assertThat(report.get("groups").findValuesAsText("kind"))
+        .containsExactly("writer", "merge", "merge", "merge", "dashboard");
     assertThat(report.get("faults")).hasSize(3);
     assertThat(report.get("cold_start")).allMatch(JsonNode::isNumber);
   }
@@ -22,22 +40,33 @@ class BenchCommandTest {
   void everyFieldAndFaultRunsInDirectModeFromSavedPreload() throws Exception {
     Path preload = directory.resolve("preload");
 
-    JsonNode report = runBench(Path.of("..", "workloads", "all-features.json"), "--table-servers=0", "--no-cold-start", "--preload=" + preload);
+    JsonNode report =
+        runBench(
+            Path.of("..", "workloads", "all-features.json"),
+            "--table-servers=0",
+            "--no-cold-start",
+            "--preload=" + preload);
 
     assertThat(report.get("violation_count").asLong()).isZero();
     assertThat(report.get("unjustified_refusal_count").asLong()).isZero();
     assertThat(report.get("commit_count").asLong()).isPositive();
     assertThat(report.at("/old_batch_rerun/count").asLong()).isPositive();
-    assertThat(report.get("skipped_faults").findValuesAsText("target")).containsOnly("SERVICE_NODE");
+    assertThat(report.get("skipped_faults").findValuesAsText("target"))
+        .containsOnly("SERVICE_NODE");
   }
 
-  private JsonNode runBench(Path workload, String... options) throws IOException, InterruptedException {
+  private JsonNode runBench(Path workload, String... options)
+      throws IOException, InterruptedException {
     Path report = directory.resolve("report.json");
     Path output = directory.resolve("output.txt");
-    List<String> arguments = new ArrayList<>(List.of("bench", workload.toString(), "--report=" + report));
+    List<String> arguments =
+        new ArrayList<>(List.of("bench", workload.toString(), "--report=" + report));
     arguments.addAll(List.of(options));
     ProcessBuilder builder =
-        new ProcessBuilder(Processes.buildJavaCommand(List.of("-Xmx1g"), Main.class.getName(), arguments)).redirectErrorStream(true).redirectOutput(output.toFile());
+        new ProcessBuilder(
+                Processes.buildJavaCommand(List.of("-Xmx1g"), Main.class.getName(), arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("TABLELOG_"));
     Process process = builder.start();
     try {

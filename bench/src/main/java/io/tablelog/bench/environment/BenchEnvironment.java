@@ -5,6 +5,7 @@ import com.google.common.reflect.Reflection;
 import io.tablelog.bench.load.Infrastructure;
 import io.tablelog.bench.workload.Fault;
 import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.simulator.SimulatorAdmin;
 import io.tablelog.simulator.fault.LatencyProfile;
 import io.tablelog.storage.ObjectStore;

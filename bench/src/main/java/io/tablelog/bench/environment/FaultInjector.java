@@ -5,6 +5,7 @@ import io.tablelog.bench.workload.Fault;
 import io.tablelog.bench.workload.Seconds;
 import io.tablelog.cli.cluster.LocalCluster;
 import io.tablelog.cli.cluster.NodeRole;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.simulator.SimulatorAdmin;
 import io.tablelog.simulator.fault.Faults;
 import io.tablelog.simulator.fault.LatencyProfile;

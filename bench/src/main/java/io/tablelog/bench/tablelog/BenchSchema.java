@@ -13,6 +13,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
 
 /** Converts the benchmark's files and queries to Tablelog's types. */
 final class BenchSchema {

@@ -12,6 +12,8 @@ import io.tablelog.bench.workload.TableGroup;
 import io.tablelog.client.AsyncTable;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;

@@ -13,6 +13,7 @@ import io.tablelog.client.ScanPlan;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

@@ -18,6 +18,7 @@ import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Change;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;

@@ -12,6 +12,7 @@ import io.tablelog.client.CommitRefusedException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
