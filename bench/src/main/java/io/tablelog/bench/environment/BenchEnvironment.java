@@ -30,7 +30,6 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
   private final Map<String, String> variables;
   private final List<String> servers;
   private final ObjectStore store;
-  private final Optional<LocalCluster> cluster;
   private final Optional<SimulatorAdmin> admin;
   private final NodeMonitor monitor;
   private final FaultInjector faultInjector;
@@ -44,7 +43,6 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
     this.warehouse = warehouse.replaceFirst("/+$", "");
     this.variables = variables;
     this.servers = servers;
-    this.cluster = cluster;
     this.store = ObjectStores.open(warehouse, variables);
     this.admin =
         Optional.ofNullable(variables.get("TABLELOG_S3_ENDPOINTS"))

@@ -18,6 +18,7 @@ final class HeapProbe {
   /**
    * Runs a full collection in the process, and returns the bytes of its heap and direct buffers.
    */
+  @SuppressWarnings("BanJNDI") // The address comes from the attached process, a node of the run.
   static long measureLiveBytes(long pid) {
     try {
       VirtualMachine machine = VirtualMachine.attach(Long.toString(pid));

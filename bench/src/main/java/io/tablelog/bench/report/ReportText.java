@@ -25,7 +25,7 @@ public final class ReportText {
 
   private ReportText() {}
 
-  public static String formatReport(JsonNode report) {
+  public static List<String> formatReport(JsonNode report) {
     List<String> lines = new ArrayList<>();
     lines.add(ROW_FORMAT.formatted("", "count", "failed", "per s", "p50 ms", "p99 ms", "max ms"));
     report.properties().forEach(field -> addRow(lines, field.getKey(), field.getValue()));
@@ -48,7 +48,7 @@ public final class ReportText {
     }
     OTHER_FIELDS.forEach(name -> lines.add(name + ": " + report.get(name)));
     report.get("violation_examples").forEach(example -> lines.add(example.asText()));
-    return String.join("\n", lines);
+    return lines;
   }
 
   private static void addRow(List<String> lines, String label, JsonNode summary) {
