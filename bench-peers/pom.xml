@@ -13,6 +13,11 @@
   <artifactId>tablelog-bench-peers</artifactId>
   <description>Benchmark drivers for Iceberg and Delta Kernel. Not on the product's class path.</description>
 
+  <properties>
+    <!-- The peers log a stack trace for each lost race. -->
+    <argLine>-Xmx1g -Dorg.slf4j.simpleLogger.log.io.delta=error -Dorg.slf4j.simpleLogger.log.org.apache=error</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>

@@ -100,7 +100,11 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
     if (reportFile != null) {
       Files.writeString(reportFile, report.toPrettyString() + "\n");
     }
-    if (getOptions().isJson()) { getConsole().printJson(report); } else { ReportText.formatReport(report).forEach(getConsole()::printLine); }
+    if (getOptions().isJson()) {
+      getConsole().printJson(report);
+    } else {
+      ReportText.formatReport(report).forEach(getConsole()::printLine);
+    }
     if (report.get("violation_count").asLong() > 0) {
       throw new CommandFailedException("The run broke promises: " + report.get("violations"));
     }

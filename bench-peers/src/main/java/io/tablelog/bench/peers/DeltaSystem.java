@@ -42,6 +42,7 @@ import io.tablelog.bench.workload.KeyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,7 +87,7 @@ final class DeltaSystem extends PeerSystem {
   }
 
   @Override
-  long createTable(String tableName, Iterable<List<NamedFile>> chunks) {
+  long createTable(String tableName, Iterator<List<NamedFile>> chunks) {
     Transaction create =
         TableManager.buildCreateTableTransaction(BlockingStore.ROOT + tableName, SCHEMA, "preload")
             .withDataLayoutSpec(DataLayoutSpec.partitioned(List.of(PART)))
@@ -97,7 +98,8 @@ final class DeltaSystem extends PeerSystem {
             .commit(engine, CloseableIterable.emptyIterable())
             .getPostCommitSnapshot()
             .orElseThrow();
-    for (List<NamedFile> chunk : chunks) {
+    while (chunks.hasNext()) {
+      List<NamedFile> chunk = chunks.next();
       snapshot = commitFiles(snapshot, "preload", chunk).getPostCommitSnapshot().orElseThrow();
     }
     try {

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -80,13 +81,14 @@ final class IcebergSystem extends PeerSystem {
   }
 
   @Override
-  long createTable(String tableName, Iterable<List<NamedFile>> chunks) {
+  long createTable(String tableName, Iterator<List<NamedFile>> chunks) {
     IcebergOperations operations = new IcebergOperations(tableName, metadataLocations, fileIo);
     operations.commit(
         null,
         TableMetadata.newTableMetadata(SCHEMA, SPEC, BlockingStore.ROOT + tableName, PROPERTIES));
     AppendFiles append = new BaseTable(operations, tableName).newFastAppend();
-    for (List<NamedFile> chunk : chunks) {
+    while (chunks.hasNext()) {
+      List<NamedFile> chunk = chunks.next();
       ManifestWriter<DataFile> writer =
           ManifestFiles.write(
               2,

@@ -3,7 +3,7 @@ package io.tablelog.bench.peers;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.bench.driver.PendingWrite;
@@ -22,6 +22,7 @@ import io.tablelog.bench.workload.ReadSet;
 import io.tablelog.bench.workload.TableGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -51,7 +52,7 @@ abstract class PeerSystem implements SystemUnderTest {
   abstract BlockingClient openClient(String tableName);
 
   /** Creates a table with the files of {@code chunks}, and returns its version. */
-  abstract long createTable(String tableName, Iterable<List<NamedFile>> chunks);
+  abstract long createTable(String tableName, Iterator<List<NamedFile>> chunks);
 
   /**
    * Preloads the files in partition order and without the history, as after a full optimization and
@@ -81,7 +82,7 @@ abstract class PeerSystem implements SystemUnderTest {
                         named.file().partition(),
                         named.file().keyMinimum()));
     long version =
-        createTable(tableName, Iterables.partition(sortedFiles::iterator, getPreloadChunkSize()));
+        createTable(tableName, Iterators.partition(sortedFiles.iterator(), getPreloadChunkSize()));
     return new Preload(version, files, Map.of());
   }
 

@@ -20,6 +20,7 @@ import io.tablelog.bench.workload.Workload;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,7 @@ class PeerSystemTest {
   private static void checkPeer(SystemProvider provider) throws InterruptedException {
     Workload workload = Workload.parseJson(WORKLOAD);
     provider.checkSupported(workload);
-    ObjectStore store = new MemoryObjectStore();
+    ObjectStore store = new MemoryObjectStore(InstantSource.system());
     try (SystemUnderTest system =
         provider.openSystem(
             new SystemSettings(
