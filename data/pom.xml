@@ -11,12 +11,25 @@
   </parent>
 
   <artifactId>tablelog-data</artifactId>
-  <description>Row-level jobs over Parquet files.</description>
+  <description>Row-level jobs and SQL queries on embedded DuckDB.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-client</artifactId>
+      <artifactId>tablelog-jobs</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.22.0</version>
     </dependency>
   </dependencies>
 </project>

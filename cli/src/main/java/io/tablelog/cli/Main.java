@@ -9,6 +9,13 @@ import io.tablelog.cli.framework.ErrorReporter;
 import io.tablelog.cli.framework.GlobalOptions;
 import io.tablelog.cli.framework.Invocation;
 import io.tablelog.cli.framework.Quantities;
+import io.tablelog.cli.rows.AppendCommand;
+import io.tablelog.cli.rows.CompactCommand;
+import io.tablelog.cli.rows.DeleteCommand;
+import io.tablelog.cli.rows.ImportCommand;
+import io.tablelog.cli.rows.MergeCommand;
+import io.tablelog.cli.rows.OverwriteCommand;
+import io.tablelog.cli.rows.QueryCommand;
 import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.CreateCommand;
@@ -66,6 +73,13 @@ public final class Main implements Invocation {
   private static final List<Class<?>> BUILT_IN_COMMANDS =
       List.of(
           CreateCommand.class,
+          AppendCommand.class,
+          MergeCommand.class,
+          DeleteCommand.class,
+          OverwriteCommand.class,
+          QueryCommand.class,
+          CompactCommand.class,
+          ImportCommand.class,
           TablesCommand.class,
           DescribeCommand.class,
           AlterCommand.class,

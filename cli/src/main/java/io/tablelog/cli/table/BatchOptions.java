@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that make a commit happen exactly once. */
-final class BatchOptions {
+public final class BatchOptions {
   @Option(
       names = "--writer-id",
       order = 50,
@@ -39,7 +39,7 @@ final class BatchOptions {
   private boolean optedOut;
 
   /** Returns the batch id, or empty only if the user opted out explicitly. */
-  Optional<BatchId> requireChoice() {
+  public Optional<BatchId> requireChoice() {
     Optional<BatchId> batch = findBatchId();
     checkArgument(
         batch.isPresent() || optedOut,
@@ -47,7 +47,7 @@ final class BatchOptions {
     return batch;
   }
 
-  Optional<BatchId> findBatchId() {
+  public Optional<BatchId> findBatchId() {
     if (writerId == null && batchNumber == null && sourceId == null) {
       return Optional.empty();
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that select a table version. */
-final class VersionOptions {
+public final class VersionOptions {
   @Option(names = "--version", order = 40, paramLabel = "N", description = "A retained version.")
   private @Nullable Long version;
 
@@ -25,7 +25,7 @@ final class VersionOptions {
   }
 
   /** Returns the selected version, or the head. */
-  Snapshot getSnapshot(Table table) {
+  public Snapshot getSnapshot(Table table) {
     if (version != null) {
       checkArgument(timestamp == null, "--version excludes --timestamp");
       return table.getSnapshotAt(version);

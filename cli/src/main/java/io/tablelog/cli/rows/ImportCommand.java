@@ -1,0 +1,57 @@
+package io.tablelog.cli.rows;
+
+import io.tablelog.cli.table.BatchOptions;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.data.DataEngine;
+import io.tablelog.jobs.Job;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code import} subcommand. */
+@Command(
+    name = "import",
+    description = "Add existing Hive-partitioned Parquet files in place. Rerun it to resume.",
+    footer = {
+      "  tablelog import tags s3://lake/user_tags",
+      "  tablelog import tags /data/user_tags --create"
+    })
+public final class ImportCommand extends JobCommand {
+  @Parameters(
+      index = "1",
+      paramLabel = "LOCATION",
+      description = "A directory or s3://bucket/prefix. Its files are never changed or deleted.")
+  private String location;
+
+  @Option(
+      names = "--create",
+      description =
+          "If the table does not exist, create it with the files' columns and partitioning.")
+  private boolean create;
+
+  @Override
+  Table openTable(Catalog catalog, DataEngine engine, String name) {
+    try {
+      return catalog.loadTable(name);
+    } catch (TableNotFoundException e) {
+      if (!create) {
+        throw e;
+      }
+      return catalog.createTable(name, engine.inferDefinition(location));
+    }
+  }
+
+  @Override
+  Optional<BatchId> chooseBatch(BatchOptions options) {
+    return options.findBatchId();
+  }
+
+  @Override
+  Job createJob(DataEngine engine, Table table) {
+    return engine.importFiles(table, location);
+  }
+}

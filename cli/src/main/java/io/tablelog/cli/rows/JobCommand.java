@@ -1,0 +1,59 @@
+package io.tablelog.cli.rows;
+
+import io.tablelog.cli.table.BatchOptions;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.data.DataEngine;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** A subcommand that makes one commit, exactly once. */
+abstract class JobCommand extends EngineCommand {
+  @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
+  private String tableName;
+
+  @Mixin private final BatchOptions batchOptions = new BatchOptions();
+
+  abstract Job createJob(DataEngine engine, Table table);
+
+  Table openTable(Catalog catalog, DataEngine engine, String name) {
+    return catalog.loadTable(name);
+  }
+
+  Optional<BatchId> chooseBatch(BatchOptions options) {
+    return options.requireChoice();
+  }
+
+  @Override
+  protected final void validateArguments() {
+    var unused = chooseBatch(batchOptions);
+  }
+
+  @Override
+  final void runWithEngine(Catalog catalog, DataEngine engine) {
+    JobResult result =
+        runWithProgress(
+            () -> {
+              Job job = createJob(engine, openTable(catalog, engine, tableName));
+              return chooseBatch(batchOptions)
+                  .map(job::commit)
+                  .orElseGet(job::commitWithoutBatchId);
+            });
+    String removed =
+        result.removed().fileCount() == 0 ? "" : ", removed " + formatTotals(result.removed());
+    printResult(
+        result,
+        result.duplicate()
+            ? "Already committed as version " + result.version() + "; nothing changed."
+            : "Committed version "
+                + result.version()
+                + ": added "
+                + formatTotals(result.added())
+                + removed
+                + ".");
+  }
+}

@@ -1,0 +1,39 @@
+package io.tablelog.cli.rows;
+
+import io.tablelog.client.Table;
+import io.tablelog.data.DataEngine;
+import io.tablelog.jobs.Job;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code merge} subcommand. */
+@Command(
+    name = "merge",
+    description = "Update the rows whose key is in the files, and insert the others.",
+    footer = {
+      "  tablelog merge tags updates.parquet --on id --writer-id nightly --batch 20250131",
+      "  tablelog merge tags updates.csv --on tag,id --reserve 10s --no-batch-id"
+    })
+public final class MergeCommand extends JobCommand {
+  @Option(
+      names = "--on",
+      required = true,
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "The key columns. Include the partition columns to read fewer files.")
+  private List<String> keyColumns;
+
+  @Mixin private final InputFileOptions input = new InputFileOptions();
+  @Mixin private final RedoOptions redo = new RedoOptions();
+
+  @Override
+  Job createJob(DataEngine engine, Table table) {
+    return engine.merge(
+        table,
+        input.createSource(),
+        keyColumns.stream().map(String::strip).toList(),
+        redo.getPolicy());
+  }
+}

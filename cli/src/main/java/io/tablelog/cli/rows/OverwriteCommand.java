@@ -1,0 +1,31 @@
+package io.tablelog.cli.rows;
+
+import io.tablelog.client.Table;
+import io.tablelog.data.DataEngine;
+import io.tablelog.jobs.Job;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code overwrite} subcommand. */
+@Command(
+    name = "overwrite",
+    description = "Replace the rows that satisfy a condition with the rows of files.",
+    footer =
+        "  tablelog overwrite tags vip.csv --where \"tag = 'vip'\" --writer-id backfill --batch 1")
+public final class OverwriteCommand extends JobCommand {
+  @Option(
+      names = "--where",
+      required = true,
+      paramLabel = "SQL",
+      description = "The rows to replace; 'true' for all. Every input row must satisfy it.")
+  private String condition;
+
+  @Mixin private final InputFileOptions input = new InputFileOptions();
+  @Mixin private final RedoOptions redo = new RedoOptions();
+
+  @Override
+  Job createJob(DataEngine engine, Table table) {
+    return engine.overwrite(table, input.createSource(), condition, redo.getPolicy());
+  }
+}

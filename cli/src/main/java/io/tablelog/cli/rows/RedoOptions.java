@@ -1,0 +1,27 @@
+package io.tablelog.cli.rows;
+
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options of a job that may have to redo work after concurrent commits. */
+final class RedoOptions {
+  @Option(
+      names = "--reserve",
+      order = 70,
+      paramLabel = "DURATION",
+      description =
+          "After a conflict, delay conflicting writers for at most this long, such as 10s, so that the job finishes beside a busy stream.")
+  private Duration reservation = RedoPolicy.DEFAULT.reservation();
+
+  @Option(
+      names = "--max-rounds",
+      order = 71,
+      paramLabel = "N",
+      description = "Give up after this many conflicts (default: ${DEFAULT-VALUE}).")
+  private int maxRoundCount = RedoPolicy.DEFAULT.maxRoundCount();
+
+  RedoPolicy getPolicy() {
+    return new RedoPolicy(reservation, maxRoundCount);
+  }
+}

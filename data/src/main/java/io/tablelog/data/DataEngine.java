@@ -1,0 +1,220 @@
+package io.tablelog.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.engine.Database;
+import io.tablelog.data.engine.Session;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.data.job.AppendJob;
+import io.tablelog.data.job.RewriteContext;
+import io.tablelog.data.job.RewriteJob;
+import io.tablelog.data.query.QueryResult;
+import io.tablelog.data.query.QueryRunner;
+import io.tablelog.data.sql.Condition;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.importing.ImportJob;
+import io.tablelog.jobs.importing.ImportSource;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Reads and changes the rows of tables, with an embedded DuckDB that uses all cores and spills to
+ * disk. Thread-safe: share one engine, and close it after its jobs and results.
+ *
+ * <pre>{@code
+ * try (Catalog catalog = Catalog.open(warehouse); DataEngine engine = DataEngine.open()) {
+ *   Table table = catalog.loadTable("user_tags");
+ *   RowSource rows = RowSource.ofRows(List.of("id", "tag"), List.of(List.of(1, "new")));
+ *   engine.append(table, rows).commit(BatchId.of("signups", batchNumber));
+ * }
+ * }</pre>
+ *
+ * <p>A {@link Job} does nothing until it is committed. Conditions and queries are DuckDB SQL, in
+ * the time zone UTC. They can read local files, so they must come from a trusted caller.
+ */
+public final class DataEngine implements AutoCloseable {
+  private final Database database;
+  private final Path importJournalDirectory;
+
+  private DataEngine(Database database, Path importJournalDirectory) {
+    this.database = database;
+    this.importJournalDirectory = importJournalDirectory;
+  }
+
+  /** Opens an engine with default settings. */
+  public static DataEngine open() {
+    return builder().build();
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Adds rows. A nullable column that the input lacks is null. */
+  public Job append(Table table, RowSource source) {
+    return new AppendJob(database, table, source);
+  }
+
+  /**
+   * Upserts by key. Every target row whose {@code keyColumns} equal those of a source row takes the
+   * columns that the source has, and the other source rows are inserted. As in SQL, a null key
+   * equals nothing. Two source rows with one key are an error.
+   */
+  public Job merge(Table table, RowSource source, List<String> keyColumns) {
+    return merge(table, source, keyColumns, RedoPolicy.DEFAULT);
+  }
+
+  public Job merge(Table table, RowSource source, List<String> keyColumns, RedoPolicy policy) {
+    return RewriteJob.createMerge(database, table, source, keyColumns, policy);
+  }
+
+  /** Deletes the rows for which the SQL {@code condition} is true. */
+  public Job delete(Table table, String condition) {
+    return delete(table, condition, RedoPolicy.DEFAULT);
+  }
+
+  public Job delete(Table table, String condition, RedoPolicy policy) {
+    return RewriteJob.createDelete(database, table, condition, policy);
+  }
+
+  /**
+   * Replaces the rows that satisfy {@code condition} with the source's, which must all satisfy it.
+   */
+  public Job overwrite(Table table, RowSource source, String condition) {
+    return overwrite(table, source, condition, RedoPolicy.DEFAULT);
+  }
+
+  public Job overwrite(Table table, RowSource source, String condition, RedoPolicy policy) {
+    return RewriteJob.createOverwrite(database, table, source, condition, policy);
+  }
+
+  /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */
+  public Job importFiles(Table table, String location) {
+    FileStores stores = database.getFileStores();
+    return new ImportJob(
+        table,
+        stores,
+        () -> ImportSource.listDirectory(stores, location),
+        importJournalDirectory,
+        database.getProgress());
+  }
+
+  /** Derives the definition of a table into which {@code location} can be imported. */
+  public TableDefinition inferDefinition(String location) {
+    return ImportSource.listDirectory(database.getFileStores(), location)
+        .inferDefinition(database.getFileStores());
+  }
+
+  /** Returns a compactor, which can run one pass or run continuously. */
+  public Compactor createCompactor(Table table, CompactionOptions options) {
+    Compactor.GroupRewriter rewriter =
+        (write, groups, passOptions) -> {
+          try (Session session = database.openSession()) {
+            return new RewriteContext(session, table, write, passOptions).copyGroups(groups);
+          }
+        };
+    return new Compactor(table, options, rewriter, database.getProgress());
+  }
+
+  /** Runs a SELECT statement on the head of each table that it names. */
+  public QueryResult query(Catalog catalog, String sql) {
+    return query(catalog, sql, Table::getSnapshot);
+  }
+
+  /** Runs a SELECT statement on the version of each table that {@code snapshotSelector} returns. */
+  public QueryResult query(
+      Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
+    return QueryRunner.runQuery(database, catalog, sql, snapshotSelector);
+  }
+
+  /**
+   * Returns a predicate for pruning that matches every row which satisfies the SQL {@code
+   * condition}. It matches more if part of the condition is not a comparison with a constant.
+   */
+  public Predicate parsePredicate(Schema schema, String condition) {
+    try (Session session = database.openSession()) {
+      return Condition.parse(session, schema, condition).superset();
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  /** The settings of an engine. */
+  public static final class Builder {
+    private final Map<String, String> settings = new HashMap<>();
+    private Map<String, String> environment = System.getenv();
+    private ProgressListener progress = ProgressListener.NONE;
+    private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    private Path importJournalDirectory =
+        Path.of(System.getProperty("user.home"), ".cache", "tablelog");
+
+    private Builder() {}
+
+    /** Sets the {@code AWS_*} variables for imported files. The default is the process's. */
+    @CanIgnoreReturnValue
+    public Builder setEnvironment(Map<String, String> environment) {
+      this.environment = environment;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setProgressListener(ProgressListener progress) {
+      this.progress = progress;
+      return this;
+    }
+
+    /** Sets the directory for downloads, new files and spilled data. */
+    @CanIgnoreReturnValue
+    public Builder setTemporaryDirectory(Path directory) {
+      this.temporaryDirectory = directory;
+      return this;
+    }
+
+    /** Sets where unfinished imports record their progress. The default is ~/.cache/tablelog. */
+    @CanIgnoreReturnValue
+    public Builder setImportJournalDirectory(Path directory) {
+      this.importJournalDirectory = directory;
+      return this;
+    }
+
+    /** Limits DuckDB's memory, which is outside the Java heap. The default is 80% of the RAM. */
+    @CanIgnoreReturnValue
+    public Builder setMemoryLimit(long byteCount) {
+      checkArgument(byteCount > 0, "byteCount=%s is not positive", byteCount);
+      settings.put("memory_limit", byteCount + "B");
+      return this;
+    }
+
+    /** Limits DuckDB's threads. The default is the number of cores. */
+    @CanIgnoreReturnValue
+    public Builder setThreadCount(int threadCount) {
+      checkArgument(threadCount > 0, "threadCount=%s is not positive", threadCount);
+      settings.put("threads", Integer.toString(threadCount));
+      return this;
+    }
+
+    public DataEngine build() {
+      return new DataEngine(
+          new Database(temporaryDirectory, settings, new FileStores(environment), progress),
+          importJournalDirectory);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.tablelog.data.engine;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.ProgressListener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Properties;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An in-memory DuckDB instance that spills to its own temporary directory. Thread-safe. */
+public final class Database implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+
+  private final Path directory;
+  private final DuckDBConnection rootConnection;
+  private final FileStores fileStores;
+  private final ProgressListener progress;
+
+  /** Opens a database with DuckDB's {@code settings}. It owns {@code fileStores}. */
+  public Database(
+      Path temporaryDirectory,
+      Map<String, String> settings,
+      FileStores fileStores,
+      ProgressListener progress) {
+    this.directory = createDirectory(temporaryDirectory, "tablelog-");
+    this.fileStores = fileStores;
+    this.progress = progress;
+    Properties properties = new Properties();
+    properties.putAll(settings);
+    properties.setProperty("autoinstall_known_extensions", "false");
+    properties.setProperty("autoload_known_extensions", "false");
+    properties.setProperty("temp_directory", directory.resolve("spill").toString());
+    // An input file may be replaced between two jobs within its timestamp's resolution.
+    properties.setProperty("enable_external_file_cache", "false");
+
+    try {
+      rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
+    } catch (SQLException e) {
+      deleteDirectory(directory);
+      throw Session.translateError(e);
+    }
+  }
+
+  /** Opens a connection with its own temporary tables and files. */
+  public Session openSession() {
+    try {
+      Session session =
+          new Session(this, rootConnection.duplicate(), createDirectory(directory, "job-"));
+      session.execute("SET TimeZone = 'UTC'; SET Calendar = 'gregorian'");
+      return session;
+    } catch (SQLException e) {
+      throw Session.translateError(e);
+    }
+  }
+
+  public FileStores getFileStores() {
+    return fileStores;
+  }
+
+  public ProgressListener getProgress() {
+    return progress;
+  }
+
+  static Path createDirectory(Path parent, String prefix) {
+    try {
+      return Files.createTempDirectory(Files.createDirectories(parent), prefix).toAbsolutePath();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot create a directory in " + parent + ": " + e, e);
+    }
+  }
+
+  /** Deletes temporary files. A failure is logged, because it must not hide a commit's outcome. */
+  public static void deleteDirectory(Path directory) {
+    try {
+      if (Files.exists(directory)) {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete temporary directory {}: {}", directory, e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      rootConnection.close();
+    } catch (SQLException e) {
+      throw Session.translateError(e);
+    } finally {
+      fileStores.close();
+      deleteDirectory(directory);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.tablelog.data.engine;
+
+import io.tablelog.client.TablelogException;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.duckdb.DuckDBConnection;
+
+/** The connection and the temporary files of one job or query. Not thread-safe. */
+public final class Session implements AutoCloseable {
+  private static final Pattern INPUT_ERROR =
+      Pattern.compile(
+          "(Parser|Binder|Catalog|Conversion|Invalid Input|Out of Range|Not implemented) Error: ");
+
+  private final Database database;
+  private final DuckDBConnection connection;
+  private final Path directory;
+
+  /** Reads the current row of a result. */
+  @FunctionalInterface
+  public interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  Session(Database database, DuckDBConnection connection, Path directory) {
+    this.database = database;
+    this.connection = connection;
+    this.directory = directory;
+  }
+
+  public Database getDatabase() {
+    return database;
+  }
+
+  /** Creates a directory that is deleted, at the latest, when this session closes. */
+  public Path createDirectory() {
+    return Database.createDirectory(directory, "");
+  }
+
+  /** Gives {@code now()} one value in all later statements, so that pruning agrees with rows. */
+  public void freezeClock() {
+    execute("BEGIN TRANSACTION");
+  }
+
+  public void execute(String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw translateError(e);
+    }
+  }
+
+  public <T> List<T> queryRows(String sql, RowMapper<T> mapper) {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      List<T> rows = new ArrayList<>();
+      while (result.next()) {
+        rows.add(mapper.mapRow(result));
+      }
+      return rows;
+    } catch (SQLException e) {
+      throw translateError(e);
+    }
+  }
+
+  /** Returns the first column, as text. */
+  public List<String> queryTexts(String sql) {
+    return queryRows(sql, row -> row.getString(1));
+  }
+
+  /** Returns the type name of each column of {@code query}, without running it. */
+  public Map<String, String> describeQuery(String query) {
+    Map<String, String> types = new LinkedHashMap<>();
+    queryRows("DESCRIBE " + query, row -> Map.entry(row.getString(1), row.getString(2)))
+        .forEach(column -> types.put(column.getKey(), column.getValue()));
+    return types;
+  }
+
+  /**
+   * Returns {@link IllegalArgumentException} for bad SQL or data, else {@link TablelogException}.
+   */
+  public static RuntimeException translateError(SQLException error) {
+    // The position that follows the message refers to generated SQL.
+    String message = String.valueOf(error.getMessage()).replaceFirst("(?s)\\s*\nLINE \\d+:.*", "");
+    Matcher matcher = INPUT_ERROR.matcher(message);
+    return matcher.lookingAt()
+        ? new IllegalArgumentException(message.substring(matcher.end()).strip(), error)
+        : new TablelogException(message.strip(), error);
+  }
+
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      throw translateError(e);
+    } finally {
+      Database.deleteDirectory(directory);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.tablelog.data.engine;
+
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.Type;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Writes names, text and types in DuckDB's syntax. */
+public final class Sql {
+  private Sql() {}
+
+  public static String quoteName(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static String quoteText(String text) {
+    String quoted = "'" + text.replace("'", "''") + "'";
+    return text.indexOf('\0') < 0 ? quoted : "(" + quoted.replace("\0", "' || chr(0) || '") + ")";
+  }
+
+  /** Returns a list of exactly these files: DuckDB would expand wildcards in their names. */
+  public static String formatPaths(Collection<Path> paths) {
+    return "["
+        + joinItems(
+            paths,
+            path -> quoteText(path.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]")))
+        + "]";
+  }
+
+  public static <T> String joinItems(Collection<T> items, Function<T, String> formatter) {
+    return items.stream().map(formatter).collect(Collectors.joining(", "));
+  }
+
+  public static String joinNames(List<Field> fields) {
+    return joinItems(fields, field -> quoteName(field.name()));
+  }
+
+  /** Returns the column names c0, c1, ..., which cannot collide with each other. */
+  public static String formatPositionalNames(int count) {
+    return joinItems(IntStream.range(0, count).boxed().toList(), index -> "c" + index);
+  }
+
+  /** Returns a query with the columns of {@code schema} and no rows. */
+  public static String selectNoRows(Schema schema) {
+    return "SELECT %s WHERE false"
+        .formatted(
+            joinItems(
+                schema.getFields(),
+                field -> formatNull(field.type()) + " AS " + quoteName(field.name())));
+  }
+
+  /** Combines queries in a balanced tree, because the parser limits nesting. */
+  public static String unionQueries(List<String> queries) {
+    int middle = queries.size() / 2;
+    return middle == 0
+        ? queries.get(0)
+        : "(%s) UNION ALL (%s)"
+            .formatted(
+                unionQueries(queries.subList(0, middle)),
+                unionQueries(queries.subList(middle, queries.size())));
+  }
+
+  public static String formatNull(Type type) {
+    return formatCast("NULL", type);
+  }
+
+  public static String formatCast(String expression, Type type) {
+    return "CAST(" + expression + " AS " + formatType(type) + ")";
+  }
+
+  /** Reads a TIMESTAMP as UTC, without the calendar arithmetic that makes a cast slow. */
+  public static String assumeUtc(String expression) {
+    return "make_timestamptz(epoch_us(" + expression + "))";
+  }
+
+  /**
+   * Returns the name that DuckDB's {@code typeof} gives a scalar, or the syntax of a nested type.
+   */
+  public static String formatType(Type type) {
+    if (type instanceof DecimalType decimal) {
+      return "DECIMAL(" + decimal.precision() + "," + decimal.scale() + ")";
+    }
+    if (type instanceof ListType list) {
+      return formatType(list.element().type()) + "[]";
+    }
+    if (type instanceof MapType) {
+      return "MAP(" + joinItems(type.getChildren(), child -> formatType(child.type())) + ")";
+    }
+    if (type instanceof StructType) {
+      return "STRUCT("
+          + joinItems(
+              type.getChildren(), child -> quoteName(child.name()) + " " + formatType(child.type()))
+          + ")";
+    }
+    return switch ((PrimitiveType) type) {
+      case BOOLEAN, BIGINT, FLOAT, DOUBLE, DATE -> ((PrimitiveType) type).name();
+      case INT -> "INTEGER";
+      case STRING -> "VARCHAR";
+      case BINARY -> "BLOB";
+      case TIMESTAMP -> "TIMESTAMP WITH TIME ZONE";
+      case TIMESTAMP_NTZ -> "TIMESTAMP";
+    };
+  }
+
+  /** Returns whether DuckDB's {@code typeName} is an integer or a decimal. */
+  public static boolean isExactNumber(String typeName) {
+    return typeName.matches("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\\([0-9,]+\\)");
+  }
+}

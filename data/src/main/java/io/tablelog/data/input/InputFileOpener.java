@@ -1,0 +1,159 @@
+package io.tablelog.data.input;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.data.engine.Sql.quoteText;
+
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.data.engine.Session;
+import io.tablelog.data.engine.Sql;
+import io.tablelog.jobs.parquet.ParquetFooter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Array;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Determines the format, the dialect and the columns of an input file. */
+final class InputFileOpener {
+  private static final int MAX_RECORD_BYTE_COUNT = 16 << 20;
+
+  private final Session session;
+  private final Schema schema;
+  private final InputOptions options;
+
+  InputFileOpener(Session session, Schema schema, InputOptions options) {
+    this.session = session;
+    this.schema = schema;
+    this.options = options;
+  }
+
+  InputFile openFile(Path path) {
+    checkArgument(Files.isRegularFile(path), "%s does not exist or is not a regular file", path);
+    String format = options.format().isEmpty() ? getFormat(path) : options.format();
+    if (format.equals("parquet")) {
+      // Names a file that is not Parquet more clearly than DuckDB does.
+      var unused = ParquetFooter.readFile(path);
+    }
+    Path readable =
+        format.equals("parquet")
+            ? path
+            : TextFiles.convertToUtf8(session, path, options.encoding());
+    try {
+      InputFile.Layout layout =
+          switch (format) {
+            case "parquet" -> describeParquet(readable);
+            case "csv" -> describeCsv(readable);
+            default -> describeJsonLines(readable);
+          };
+      return new InputFile(path.toString(), readable, layout);
+    } catch (IllegalArgumentException | TablelogException e) {
+      throw InputRows.describeFailure(path.toString(), e);
+    }
+  }
+
+  private static String getFormat(Path path) {
+    String name =
+        String.valueOf(path.getFileName())
+            .toLowerCase(Locale.ROOT)
+            .replaceFirst("\\.(gz|zst)$", "");
+    return switch (name.substring(name.lastIndexOf('.') + 1)) {
+      case "parquet", "parq", "pq" -> "parquet";
+      case "csv", "tsv", "txt" -> "csv";
+      case "jsonl", "ndjson", "json" -> "jsonl";
+      default ->
+          throw new IllegalArgumentException(
+              path + " does not end with .parquet, .csv, .tsv or .jsonl; specify its format");
+    };
+  }
+
+  private InputFile.Layout describeParquet(Path path) {
+    String reader = ", hive_partitioning = false, can_have_nan = true)";
+    List<InputFile.Column> columns = new ArrayList<>();
+    session
+        .describeQuery("FROM read_parquet(" + Sql.formatPaths(List.of(path)) + reader)
+        .forEach(
+            (name, type) ->
+                columns.add(
+                    new InputFile.Column(
+                        name, "c" + columns.size(), InputType.parseName(session, type))));
+    return new InputFile.Layout(
+        "FROM read_parquet(",
+        reader + " AS f(" + Sql.formatPositionalNames(columns.size()) + ")",
+        columns,
+        "true",
+        options);
+  }
+
+  private InputFile.Layout describeCsv(Path path) {
+    checkArgument(path.toFile().length() > 0, "the file is empty; expected a header");
+    // Only the delimiter is detected: a guessed comment character or header line would drop rows.
+    String dialect =
+        "header = true, quote = '\"', escape = '\"', comment = '', skip = %s, max_line_size = %s"
+            .formatted(options.skippedLineCount(), MAX_RECORD_BYTE_COUNT);
+    String delimiter =
+        options.delimiter().isEmpty() ? "" : ", delim = " + quoteText(options.delimiter());
+    List<Map.Entry<String, String>> header =
+        session.queryRows(
+            "SELECT unnest(Columns).name, Delimiter FROM sniff_csv(%s[1], %s%s, all_varchar = true, ignore_errors = true)"
+                .formatted(Sql.formatPaths(List.of(path)), dialect, delimiter),
+            row -> Map.entry(row.getString(1), row.getString(2)));
+    List<InputFile.Column> columns = new ArrayList<>();
+    for (Map.Entry<String, String> entry : header) {
+      String name = entry.getKey();
+      boolean blank = name.matches("column[0-9]+") && schema.findField(name).isEmpty();
+      String field = "c" + columns.size();
+      String value =
+          options.nullText().isEmpty()
+              ? field
+              : "nullif(" + field + ", " + quoteText(options.nullText()) + ")";
+      columns.add(new InputFile.Column(blank ? "" : name, value, InputType.TEXT));
+    }
+    String reader =
+        ", %s, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false)"
+            .formatted(
+                dialect,
+                quoteText(header.get(0).getValue()),
+                Sql.formatPositionalNames(columns.size()).replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
+    String filter = "coalesce(" + Sql.formatPositionalNames(columns.size()) + ") IS NOT NULL";
+    return new InputFile.Layout("FROM read_csv(", reader, columns, filter, options);
+  }
+
+  private InputFile.Layout describeJsonLines(Path path) {
+    String keyQuery =
+        "SELECT DISTINCT CASE WHEN json_type(json) = 'OBJECT' THEN json_keys(json) END FROM read_json_objects(%s%s"
+            .formatted(Sql.formatPaths(List.of(path)), JsonSyntax.READER_OPTIONS);
+    Set<String> keys = new TreeSet<>();
+    for (Optional<Array> keyArray :
+        session.queryRows(keyQuery, row -> Optional.ofNullable(row.getArray(1)))) {
+      checkArgument(
+          keyArray.isPresent(), "a line is not a JSON object; expected one object on each line");
+      Set<String> lineKeys = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+      for (String key : readTexts(keyArray.get())) {
+        checkArgument(lineKeys.add(key), "an object repeats the key '%s'", key);
+        keys.add(key);
+      }
+    }
+    // An empty file has no rows, and so lacks no column.
+    List<String> names =
+        keys.isEmpty() ? schema.getFields().stream().map(Field::name).toList() : List.copyOf(keys);
+    return JsonSyntax.createLayout(
+        names, JsonSyntax.quoteLongNumbers("json", schema.getFields()), options);
+  }
+
+  private static List<String> readTexts(Array array) {
+    try {
+      return Stream.of((Object[]) array.getArray()).map(String.class::cast).toList();
+    } catch (SQLException e) {
+      throw Session.translateError(e);
+    }
+  }
+}

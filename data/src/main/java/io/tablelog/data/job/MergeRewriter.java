@@ -1,0 +1,200 @@
+package io.tablelog.data.job;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.data.engine.Sql.quoteName;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.data.engine.Session;
+import io.tablelog.data.engine.Sql;
+import io.tablelog.data.file.DataFileWriter;
+import io.tablelog.data.file.LocalFiles;
+import io.tablelog.data.input.InputRows;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.rewrite.FileRewrite;
+import io.tablelog.jobs.rewrite.Rewriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Upserts by key. The temporary table {@code source} holds the input, and {@code matches} records
+ * which source rows have a target row in which file, and in which rounds that was so.
+ */
+final class MergeRewriter implements Rewriter {
+  private static final String SOURCE_ROW = "__tablelog_source_row";
+  private static final int ROWS_PER_INSERT_GROUP = 2_000_000;
+  private static final int PARTITION_GROUP_COUNT = 65_536;
+
+  private final RewriteContext context;
+  private final Session session;
+  private final List<Field> fields;
+  private final List<Field> keys;
+  private final Set<Field> updatedFields;
+  private final String sourceRows;
+  private final Map<DataFile, Integer> fileNumbers = new HashMap<>();
+  private final List<Integer> discardedFileNumbers = new ArrayList<>();
+  private final Map<Integer, List<DataFile>> insertedFilesByGroup = new HashMap<>();
+  private int round = 1;
+
+  MergeRewriter(RewriteContext context, RowSource source, List<String> keyColumns) {
+    this.context = context;
+    this.session = context.getSession();
+    Schema schema = context.getDefinition().getSchema();
+    fields = schema.getFields();
+    keys = keyColumns.stream().map(schema::getField).distinct().toList();
+    checkArgument(!keys.isEmpty(), "A merge requires at least one key column");
+    InputRows input = new InputRows(session, schema, source);
+    updatedFields = input.getPresentFields();
+    for (Field key : keys) {
+      checkArgument(!key.type().isNested(), "Key column '%s' has a nested type", key.name());
+      checkArgument(updatedFields.contains(key), "The input lacks key column '%s'", key.name());
+    }
+    // Positional names keep a column called rowid from hiding DuckDB's.
+    String columns = Sql.formatPositionalNames(fields.size());
+    input.consumeQuery(
+        query -> {
+          session.execute(
+              "CREATE TEMP TABLE source AS FROM (%s) AS q(%s)".formatted(query, columns));
+          return true;
+        });
+    sourceRows =
+        "(FROM (SELECT %s, rowid FROM source) AS q(%s, %s))"
+            .formatted(columns, Sql.joinNames(fields), SOURCE_ROW);
+    checkKeysAreDistinct();
+    session.execute(
+        "CREATE TEMP TABLE matches(file_number INT, source_row BIGINT, first_round INT, discard_round INT)");
+  }
+
+  private void checkKeysAreDistinct() {
+    List<String> duplicates =
+        session.queryTexts(
+            "SELECT CAST(struct_pack(%1$s) AS VARCHAR) FROM %2$s WHERE %3$s GROUP BY %1$s HAVING count(*) > 1 LIMIT 1"
+                .formatted(Sql.joinNames(keys), sourceRows, joinKeyConditions("%s IS NOT NULL")));
+    checkArgument(
+        duplicates.isEmpty(),
+        "The input has more than one row with the key %s",
+        String.join("", duplicates));
+  }
+
+  private String joinKeyConditions(String template) {
+    return keys.stream()
+        .map(key -> template.replace("%s", quoteName(key.name())))
+        .collect(joining(" AND "));
+  }
+
+  @Override
+  public Predicate getReadPredicate() {
+    List<Integer> partitionIds = context.getDefinition().getPartitionFieldIds();
+    return Predicates.and(
+        keys.stream()
+            .map(
+                key ->
+                    KeyRanges.coverValues(
+                        session, sourceRows, key, partitionIds.contains(key.id())))
+            .toList());
+  }
+
+  @Override
+  public void discardFiles(List<DataFile> files) {
+    files.forEach(file -> discardedFileNumbers.add(getFileNumber(file)));
+  }
+
+  @Override
+  public List<FileRewrite> rewriteFiles(List<DataFile> files) {
+    if (!discardedFileNumbers.isEmpty()) {
+      session.execute(
+          "UPDATE matches SET discard_round = %s WHERE discard_round IS NULL AND file_number IN (SELECT unnest(%s))"
+              .formatted(round, discardedFileNumbers));
+      discardedFileNumbers.clear();
+    }
+    files.forEach(file -> fileNumbers.putIfAbsent(file, fileNumbers.size()));
+    return context.processBatches(files, this::updateRows);
+  }
+
+  /** Reads only the keys of {@code files}, and then rewrites those that have a match. */
+  private List<FileRewrite> updateRows(LocalFiles local, List<DataFile> files) {
+    String join = " JOIN " + sourceRows + " s ON " + joinKeyConditions("t.%s = s.%s");
+    session.execute(
+        "INSERT INTO matches SELECT %s, %s, %s, NULL FROM (%s) t%s"
+            .formatted(
+                LocalFiles.FILE_NUMBER,
+                SOURCE_ROW,
+                round,
+                local.selectNumberedRows(files, this::getFileNumber),
+                join));
+    Set<Integer> matched =
+        Set.copyOf(
+            session.queryRows(
+                "SELECT DISTINCT file_number FROM matches WHERE first_round = " + round,
+                row -> row.getInt(1)));
+    String columns = Sql.joinItems(fields, this::selectMergedColumn);
+    return context.rewriteFiles(
+        local,
+        files.stream().filter(file -> matched.contains(getFileNumber(file))).toList(),
+        rows ->
+            "SELECT %s, %s FROM (%s) t LEFT%s"
+                .formatted(columns, LocalFiles.FILE_NUMBER, rows, join));
+  }
+
+  private String selectMergedColumn(Field field) {
+    String name = quoteName(field.name());
+    return updatedFields.contains(field)
+        ? "CASE WHEN %s IS NULL THEN t.%2$s ELSE s.%2$s END AS %2$s".formatted(SOURCE_ROW, name)
+        : "t." + name;
+  }
+
+  /** Writes the unmatched rows in groups, and later only the groups whose matches have changed. */
+  @Override
+  public List<DataFile> writeInsertedRows() {
+    List<Field> partitionFields = context.getDefinition().getPartitionFields();
+    String group =
+        partitionFields.isEmpty()
+            ? SOURCE_ROW + " // " + ROWS_PER_INSERT_GROUP
+            : "hash(" + Sql.joinNames(partitionFields) + ") % " + PARTITION_GROUP_COUNT;
+    String unmatched =
+        "SELECT *, %s AS %s FROM %s s ANTI JOIN (SELECT source_row FROM matches WHERE discard_round IS NULL) m ON m.source_row = s.%s"
+            .formatted(group, DataFileWriter.GROUP_NUMBER, sourceRows, SOURCE_ROW);
+    if (round == 1) {
+      insertedFilesByGroup.putAll(context.getWriter().writeGroups(unmatched));
+    } else {
+      List<Integer> changedGroups = findChangedGroups(group);
+      if (!changedGroups.isEmpty()) {
+        changedGroups.forEach(insertedFilesByGroup::remove);
+        insertedFilesByGroup.putAll(
+            context
+                .getWriter()
+                .writeGroups(
+                    "FROM (%s) WHERE %s IN (SELECT unnest(%s))"
+                        .formatted(unmatched, DataFileWriter.GROUP_NUMBER, changedGroups)));
+      }
+    }
+    round++;
+    return insertedFilesByGroup.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Finds the source rows that gained their first match in this round, or lost their last. */
+  private List<Integer> findChangedGroups(String group) {
+    return session.queryRows(
+        """
+        SELECT DISTINCT %1$s FROM %2$s WHERE %3$s IN (
+          SELECT source_row FROM matches
+          WHERE source_row IN (SELECT source_row FROM matches WHERE %4$s IN (first_round, discard_round))
+          GROUP BY source_row
+          HAVING bool_or(discard_round IS NULL) <> bool_or(first_round < %4$s AND coalesce(discard_round, %4$s) = %4$s))
+        """
+            .formatted(group, sourceRows, SOURCE_ROW, round),
+        row -> row.getInt(1));
+  }
+
+  private int getFileNumber(DataFile file) {
+    return requireNonNull(fileNumbers.get(file));
+  }
+}

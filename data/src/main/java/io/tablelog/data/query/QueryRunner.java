@@ -1,0 +1,73 @@
+package io.tablelog.data.query;
+
+import static io.tablelog.data.engine.Sql.quoteName;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.data.engine.Database;
+import io.tablelog.data.engine.Session;
+import io.tablelog.data.file.LocalFiles;
+import io.tablelog.data.sql.SelectStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Runs a SELECT statement over views of the files that the log says may match. */
+public final class QueryRunner {
+  private QueryRunner() {}
+
+  /** Reads each table of the statement at the one version that {@code snapshotSelector} returns. */
+  public static QueryResult runQuery(
+      Database database, Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
+    Session session = database.openSession();
+    try {
+      session.freezeClock();
+      SelectStatement statement = new SelectStatement(session, sql);
+      List<QueryResult.Scan> scans = new ArrayList<>();
+      for (String name : statement.getTableNames()) {
+        findTable(catalog, statement, name)
+            .ifPresent(
+                table ->
+                    scans.add(
+                        createView(session, statement, table, snapshotSelector.apply(table))));
+      }
+      return new QueryResult(session, sql, scans);
+    } catch (RuntimeException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  private static Optional<Table> findTable(
+      Catalog catalog, SelectStatement statement, String name) {
+    if (!TableNames.isValid(name)) {
+      // DuckDB reads a name such as 'keys.csv' as a file.
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(catalog.loadTable(name));
+    } catch (TableNotFoundException e) {
+      if (statement.definesSubquery(name)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private static QueryResult.Scan createView(
+      Session session, SelectStatement statement, Table table, Snapshot snapshot) {
+    TableDefinition definition = snapshot.getDefinition();
+    List<DataFile> files =
+        snapshot.scanFiles(statement.derivePredicate(table.getName(), definition.getSchema()));
+    // The session deletes the downloads when the result is closed.
+    String rows = new LocalFiles(session, table, definition, files).selectRows(files);
+    session.execute("CREATE TEMP VIEW " + quoteName(table.getName()) + " AS " + rows);
+    return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
+  }
+}

@@ -1,0 +1,5 @@
+/** SQL queries over table snapshots. */
+@NullMarked
+package io.tablelog.data.query;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,126 @@
+package io.tablelog.data.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.data.engine.Session;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The tables that a SELECT statement reads, and the rows of each that can affect its result. */
+public final class SelectStatement {
+  /** Any other table function could read a table by name, unseen in the syntax tree. */
+  private static final Pattern SELF_CONTAINED_FUNCTION =
+      Pattern.compile("range|generate_series|unnest|read_\\w+");
+
+  private final Session session;
+  private final List<JsonNode> tableReferences = new ArrayList<>();
+  private final IdentityHashMap<JsonNode, JsonNode> selectsByFilteredReference =
+      new IdentityHashMap<>();
+  private final Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private boolean prunable = true;
+
+  /** Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. */
+  public SelectStatement(Session session, String sql) {
+    this.session = session;
+    visitNode(SqlParser.parseSelect(session, sql));
+  }
+
+  /** Returns the unqualified names in FROM clauses. */
+  public Set<String> getTableNames() {
+    return tableReferences.stream()
+        .filter(reference -> reference.at("/qualified_name/path").size() == 1)
+        .map(reference -> reference.path("table_name").asText())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns whether a WITH clause defines {@code name}, which then need not be a table. */
+  public boolean definesSubquery(String name) {
+    return subqueryNames.contains(name);
+  }
+
+  /** Returns a predicate that matches every row of the table that the statement may use. */
+  public Predicate derivePredicate(String tableName, Schema schema) {
+    if (!prunable || definesSubquery(tableName)) {
+      return Predicates.alwaysTrue();
+    }
+    return Predicates.or(
+        tableReferences.stream()
+            .filter(
+                reference ->
+                    Ascii.equalsIgnoreCase(reference.path("table_name").asText(), tableName))
+            .map(reference -> deriveReferencePredicate(reference, tableName, schema))
+            .toList());
+  }
+
+  private Predicate deriveReferencePredicate(JsonNode reference, String tableName, Schema schema) {
+    JsonNode select = selectsByFilteredReference.get(reference);
+    if (select == null) {
+      return Predicates.alwaysTrue();
+    }
+    JsonNode from = select.path("from_table");
+    String alias =
+        reference.path("alias").asText().isEmpty() ? tableName : reference.path("alias").asText();
+    // A column that USING or NATURAL merges has the common type of both sides.
+    boolean mergesColumns =
+        from.findValues("using_columns").stream().anyMatch(columns -> !columns.isEmpty())
+            || from.findValuesAsText("ref_type").contains("NATURAL");
+    boolean clockKeywordsAllowed =
+        tableReferences.size() == 1
+            && !from.has("left")
+            && select.findValuesAsText("alias").stream()
+                .noneMatch(ConstantEvaluator::isClockKeyword)
+            && schema.getFields().stream()
+                .noneMatch(field -> ConstantEvaluator.isClockKeyword(field.name()));
+    return new ConditionTranslator(
+            new ConstantEvaluator(session, clockKeywordsAllowed),
+            names -> ConditionTranslator.resolveColumn(schema, alias, !mergesColumns, names),
+            Predicates.alwaysTrue())
+        .translateCondition(select.path("where_clause"));
+  }
+
+  private void visitNode(JsonNode node) {
+    switch (node.path("type").asText()) {
+      case "BASE_TABLE" -> tableReferences.add(node);
+      case "TABLE_FUNCTION" ->
+          prunable &=
+              SELF_CONTAINED_FUNCTION
+                  .matcher(node.at("/function/function_name").asText())
+                  .matches();
+      case "SELECT_NODE" -> {
+        if (!node.hasNonNull("sample")) {
+          collectFilteredReferences(node.path("from_table"), node);
+        }
+      }
+      default -> {}
+    }
+    node.at("/cte_map/map").forEach(entry -> subqueryNames.add(entry.path("key").asText()));
+    node.forEach(this::visitNode);
+  }
+
+  /** Finds the tables whose rows can be filtered by the WHERE clause before they are joined. */
+  private void collectFilteredReferences(JsonNode from, JsonNode select) {
+    if (from.hasNonNull("sample") || !from.path("column_name_alias").isEmpty()) {
+      return;
+    }
+    if (from.path("type").asText().equals("BASE_TABLE")) {
+      selectsByFilteredReference.put(from, select);
+    } else if (from.path("ref_type").asText().matches("REGULAR|CROSS|NATURAL")
+        && from.path("alias").asText().isEmpty()) {
+      String joinType = from.path("join_type").asText();
+      if (joinType.matches("INNER|LEFT|SEMI|ANTI")) {
+        collectFilteredReferences(from.path("left"), select);
+      }
+      if (joinType.equals("INNER")) {
+        collectFilteredReferences(from.path("right"), select);
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import io.tablelog.data.input.InputOptions;
+import io.tablelog.data.input.RowSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class InputFileTest extends WarehouseTest {
+  private static final String SCHEMA =
+      "id bigint not null, tag string, price decimal(9, 2), seen timestamp";
+  private static final List<String> EXPECTED =
+      List.of(
+          "1|a,b|1.50|2024-05-01 09:15:00.25064+00",
+          "2||NULL|NULL",
+          "3|NULL|-2.00|2024-05-01 08:00:00+00");
+  private static final String CSV =
+      "id,tag,price,seen\n1,\"a,b\",1.5,2024-05-01 09:15:00.25064\n2,\"\",,\n3,,-2,2024-05-01T10:00+02:00\n";
+  private static final String JSON_LINES =
+      """
+      {"id": 1, "tag": "a,b", "price": 1.5, "seen": "2024-05-01T09:15:00.250640Z"}
+      {"tag": "", "ID": "2", "price": null}
+      {"id": 3.0, "price": -2, "seen": "2024-05-01 10:00:00+02"}
+      """;
+
+  static Stream<Arguments> listEquivalentFiles() {
+    String semicolons = CSV.replace(',', ';').replace("\"a;b\"", "a,b");
+    return Stream.of(
+        Arguments.of("clean.csv", CSV, "UTF-8"),
+        Arguments.of("k=v [1]*.csv", CSV.strip(), "UTF-8"),
+        Arguments.of("excel.CSV", "\ufeff" + semicolons.replace("\n", "\r\n") + ";;;\r\n", "UTF-8"),
+        Arguments.of("unicode.txt", "\ufeff" + semicolons.replace(';', '\t'), "UTF-16LE"),
+        Arguments.of("blank.csv", CSV.replace("\n", "\n\n"), "UTF-8"),
+        Arguments.of("trailing.csv", CSV.replace("\n", ",\n"), "UTF-8"),
+        Arguments.of(
+            "order.csv",
+            "SEEN| Price |Tag|Id\n2024-05-01 09:15:00.25064| 1.50 |a,b|1\n||\"\"|2\n2024-05-01 08:00|-2.000||3\n",
+            "UTF-8"),
+        Arguments.of("clean.jsonl", JSON_LINES, "UTF-8"),
+        Arguments.of("windows.ndjson", "\ufeff" + JSON_LINES.replace("\n", "\r\n\r\n"), "UTF-8"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listEquivalentFiles")
+  void readsSameRowsAsCleanFile(String name, String text, String charset) throws IOException {
+    appendFile(createTable(SCHEMA), Files.write(directory.resolve(name), text.getBytes(charset)));
+    assertThat(readTable()).isEqualTo(EXPECTED);
+  }
+
+  static Stream<Arguments> listInvalidFiles() {
+    return Stream.of(
+        Arguments.of("a.csv", "id,tag\n1,a\n1.5,b\n", "row 2, column 'id': '1.5'"),
+        Arguments.of("a.csv", "id,tag\n1,a\n#2,b\n", "row 2, column 'id'"),
+        Arguments.of("a.csv", "id\n1.23457E+11\n", "row 1, column 'id'"),
+        Arguments.of("a.csv", "id,tag\n,a\n", "row 1, column 'id': the value is null"),
+        Arguments.of("a.csv", "id,price\n1,1.005\n", "row 1, column 'price'"),
+        Arguments.of("a.csv", "id;price\n1;1,5\n", "decimal comma"),
+        Arguments.of("a.csv", "id,seen\n1,01/02/2024\n", "expected YYYY-MM-DD"),
+        Arguments.of("a.csv", "id,seen\n1,2024-01-01 00:00:00.0000001\n", "column 'seen'"),
+        Arguments.of("a.csv", "id,tag\n1,a\n2,b,c\n3,d,e\n4,f,g\n", "Line: 3"),
+        Arguments.of("a.csv", "id,tag\n1,a\n2\n", "Line: 3"),
+        Arguments.of("a.csv", "id,tag\n1,\"a\n2,b\n", "a.csv"),
+        Arguments.of("a.csv", "id,tag,\n1,a,x\n", "row 1 has a value in a column without a name"),
+        Arguments.of("a.csv", "id,tga\n1,a\n", "no column 'tga'"),
+        Arguments.of("a.csv", "id,tag,TAG\n1,a,b\n", "TAG"),
+        Arguments.of("a.csv", "tag\na\n", "required column 'id' is missing"),
+        Arguments.of("a.csv", "", "empty"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"tag\": 5}\n", "row 2, column 'tag'"),
+        Arguments.of("a.jsonl", "{\"id\": 9007199254740993.0}\n", "row 1, column 'id'"),
+        Arguments.of(
+            "a.jsonl", "{\"id\": 1, \"price\": 1.00000000000000000001}\n", "column 'price'"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"extra\": 5}\n", "no column 'extra'"),
+        Arguments.of("a.jsonl", "{\"id\": 1, \"Id\": 2}\n", "repeats the key"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "Malformed JSON"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{}\n", "row 2, column 'id'"),
+        Arguments.of("a.jsonl", "[{\"id\": 1}]\n", "not a JSON object"),
+        Arguments.of("a.parquet", "id\n1\n", "not a Parquet file"),
+        Arguments.of("a.xlsx", "PK", "specify its format"));
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @MethodSource("listInvalidFiles")
+  void namesCauseAndCommitsNothing(String name, String text, String expectedMessage)
+      throws IOException {
+    Table table = createTable(SCHEMA);
+    RowSource source =
+        RowSource.ofFiles(List.of(writeFile("good.csv", CSV), writeFile(name, text)));
+    assertThatThrownBy(() -> engine.append(table, source).commitWithoutBatchId())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(name, expectedMessage);
+    assertThat(listFiles(table)).isEmpty();
+  }
+
+  @Test
+  void readsRegionalConventionsWithOptions() throws IOException {
+    Table table = createTable("tag string, price double, day date, seen timestamp");
+    Path path =
+        Files.write(
+            directory.resolve("export.dat"),
+            "Umsätze\ntag;price;day;seen\nGröße;1,5;31.01.2024;01.02.2024 10:00\nNA;NA;NA;NA\n"
+                .getBytes("windows-1252"));
+    InputOptions options =
+        new InputOptions("csv", "windows-1252", "", "NA", "%d.%m.%Y", "%d.%m.%Y %H:%M", 1, true);
+    engine.append(table, RowSource.ofFiles(List.of(path), options)).commitWithoutBatchId();
+    assertThat(readTable())
+        .containsExactly("Größe|1.5|2024-01-31|2024-02-01 10:00:00+00", "NULL|NULL|NULL|NULL");
+  }
+
+  @Test
+  void keepsAllDigitsAndNestedValuesOfText() throws IOException {
+    Table table =
+        createTable(
+            "d decimal(38, 10), s string, n struct<a list<int not null>, b map<string, double>>");
+    appendFile(
+        table,
+        writeFile(
+            "a.jsonl",
+            "{\"d\": -12345678901234567890.123456, \"s\": \"\\\" 1.23456789012345678\", \"n\": {\"A\": [1], \"b\": {\"k\": 0.12345678901234568}}}\n"));
+    appendFile(table, writeFile("a.csv", "n,d\n\"{\"\"a\"\": []}\",1e-7\n"));
+    assertThat(readTable())
+        .containsExactly(
+            "-12345678901234567890.1234560000|\" 1.23456789012345678|{'a': [1], 'b': {k=0.12345678901234568}}",
+            "0.0000001000|NULL|{'a': [], 'b': NULL}");
+    for (String invalid :
+        List.of("{\"c\": 1}", "{\"a\": [1.5]}", "{\"a\": [null]}", "{\"a\": 1}", "[]")) {
+      assertThatThrownBy(() -> appendFile(table, writeFile("b.jsonl", "{\"n\": " + invalid + "}")))
+          .hasMessageContaining("row 1, column 'n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          int; 7::UTINYINT; 7
+          int; 7::DOUBLE; 7
+          int; 7.5::DOUBLE;
+          int; 2147483648;
+          int; true;
+          int; NULL::DATE; NULL
+          bigint; 18446744073709551615::UBIGINT;
+          bigint; '12'; 12
+          double; 9007199254740993;
+          double; 0.1; 0.1
+          double; 0.10000000000000000001;
+          float; 0.1::DOUBLE; 0.1
+          float; 0.123456789012::DOUBLE;
+          float; 'NaN'::DOUBLE; nan
+          float; '1e50';
+          decimal(5, 2); 0.1::DOUBLE; 0.10
+          decimal(5, 2); 0.125;
+          decimal(5, 2); 1000;
+          string; 1;
+          string; 'abc'::BLOB; abc
+          string; '\\xFF'::BLOB;
+          date; TIMESTAMP '2024-01-01'; 2024-01-01
+          date; TIMESTAMP '2024-01-01 00:00:01';
+          date; DATE 'infinity';
+          timestamp; TIMESTAMP_NS '2024-01-01 00:00:00.000001'; 2024-01-01 00:00:00.000001+00
+          timestamp; TIMESTAMP_NS '2024-01-01 00:00:00.000000001';
+          timestamp; '2024-01-01 00:00:00.000000001Z'::TIMESTAMPTZ_NS;
+          timestamp; '2024-01-01 00:00:00.000001Z'::TIMESTAMPTZ_NS; 2024-01-01 00:00:00.000001+00
+          timestamp_ntz; TIMESTAMPTZ '2024-01-01 00:00:00Z';
+          timestamp_ntz; '2024-01-01 00:00:00+02';
+          list<int>; [1::BIGINT, NULL]; [1, NULL]
+          list<int>; [1.5];
+          map<int, string>; MAP {1::BIGINT: 'a'}; {1=a}
+          struct<a int, b int>; {B: 1}; {'a': NULL, 'b': 1}
+          struct<a int, b int>; {a: 1, c: 2};
+          """)
+  void convertsParquetValueOnlyWithoutLoss(String type, String literal, String expected)
+      throws Exception {
+    Table table = createTable("v " + type);
+    Path path = writeParquet("input.parquet", "SELECT " + literal + " AS v");
+    if (expected == null) {
+      assertThatThrownBy(() -> appendFile(table, path))
+          .hasMessageContainingAll("input.parquet", "column 'v");
+    } else {
+      appendFile(table, path);
+      assertThat(readTable()).containsExactly(expected);
+    }
+  }
+
+  @Test
+  void numbersRowOfLargeFileCorrectly() throws Exception {
+    Table table = createTable("id int");
+    Path path =
+        writeParquet(
+            "large.parquet",
+            "SELECT CASE WHEN i = 400000 THEN 1e12::BIGINT ELSE i END AS id FROM range(1, 500000) r(i)");
+    assertThatThrownBy(() -> appendFile(table, path))
+        .hasMessageContaining("row 400000, column 'id'");
+  }
+}
