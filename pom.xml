@@ -278,6 +278,60 @@
         <plugin>
           <artifactId>maven-shade-plugin</artifactId>
           <version>3.6.2</version>
+          <!-- The connector jars. The engines ship other versions of these libraries. -->
+          <configuration>
+            <outputFile>${project.build.directory}/${project.artifactId}.jar</outputFile>
+            <createDependencyReducedPom>false</createDependencyReducedPom>
+            <relocations>
+              <relocation>
+                <pattern>com.github.benmanes</pattern>
+                <shadedPattern>io.tablelog.shaded.com.github.benmanes</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>com.google</pattern>
+                <shadedPattern>io.tablelog.shaded.com.google</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.grpc</pattern>
+                <shadedPattern>io.tablelog.shaded.io.grpc</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.perfmark</pattern>
+                <shadedPattern>io.tablelog.shaded.io.perfmark</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.apache.commons.codec</pattern>
+                <shadedPattern>io.tablelog.shaded.org.apache.commons.codec</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.apache.http</pattern>
+                <shadedPattern>io.tablelog.shaded.org.apache.http</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.reactivestreams</pattern>
+                <shadedPattern>io.tablelog.shaded.org.reactivestreams</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>software.amazon</pattern>
+                <shadedPattern>io.tablelog.shaded.software.amazon</shadedPattern>
+              </relocation>
+            </relocations>
+            <transformers>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
+            </transformers>
+            <filters>
+              <filter>
+                <artifact>*:*</artifact>
+                <excludes>
+                  <exclude>**/module-info.class</exclude>
+                  <exclude>META-INF/MANIFEST.MF</exclude>
+                  <!-- Netty's optional native libraries do not load after relocation. -->
+                  <exclude>META-INF/native/**</exclude>
+                </excludes>
+              </filter>
+            </filters>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

@@ -28,5 +28,10 @@
       <artifactId>parquet-hadoop</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

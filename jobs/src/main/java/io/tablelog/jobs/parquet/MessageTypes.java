@@ -30,7 +30,7 @@ public final class MessageTypes {
     return fields.stream().map(MessageTypes::convertField).toArray(Type[]::new);
   }
 
-  private static Type convertField(Field field) {
+  public static Type convertField(Field field) {
     Repetition repetition = field.nullable() ? Repetition.OPTIONAL : Repetition.REQUIRED;
     if (field.type() instanceof PrimitiveType primitive) {
       return convertPrimitive(primitive, repetition).id(field.id()).named(field.name());
