@@ -1,0 +1,137 @@
+package io.tablelog.spark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.convert.SparkSchemas;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
+import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.expressions.Transform;
+
+/** Converts Spark's CREATE and ALTER statements. What a table cannot represent is an error. */
+final class TableDefinitions {
+  static final String PROVIDER = "tablelog";
+
+  /** With a field id, the table property that holds a column's comment. */
+  private static final String COMMENT_PREFIX = "comment.";
+
+  private TableDefinitions() {}
+
+  static TableDefinition createDefinition(TableInfo info) {
+    Map<String, String> properties = new HashMap<>(info.properties());
+    checkArgument(
+        !properties.containsKey(TableCatalog.PROP_LOCATION),
+        "LOCATION is not supported; use the import procedure for existing files");
+    String provider =
+        Objects.requireNonNullElse(properties.remove(TableCatalog.PROP_PROVIDER), PROVIDER);
+    checkArgument(
+        provider.equalsIgnoreCase(PROVIDER) || provider.equalsIgnoreCase("parquet"),
+        "USING %s is not supported in a Tablelog catalog",
+        provider);
+    Schema schema = SparkSchemas.fromSparkSchema(info.schema());
+    for (Column column : info.columns()) {
+      if (column.comment() != null) {
+        properties.put(COMMENT_PREFIX + schema.getField(column.name()).id(), column.comment());
+      }
+    }
+    List<String> partitionColumns = new ArrayList<>();
+    for (Transform transform : info.partitions()) {
+      checkArgument(
+          transform.name().equals("identity") && transform.references()[0].fieldNames().length == 1,
+          "Cannot partition by %s; only top-level columns are supported",
+          transform.describe());
+      partitionColumns.add(transform.references()[0].fieldNames()[0]);
+    }
+    return TableDefinition.create(schema, partitionColumns).withProperties(properties);
+  }
+
+  static Column[] toColumns(TableDefinition definition) {
+    return definition.getSchema().getFields().stream()
+        .map(
+            field ->
+                Column.create(
+                    field.name(),
+                    SparkSchemas.toSparkType(field.type()),
+                    field.nullable(),
+                    definition.getProperties().get(COMMENT_PREFIX + field.id()),
+                    null))
+        .toArray(Column[]::new);
+  }
+
+  /**
+   * Returns whether rows of {@code replacement} can overwrite a table with no change to its
+   * definition.
+   */
+  static boolean hasSameLayout(TableDefinition existing, TableDefinition replacement) {
+    return SparkSchemas.toSparkSchema(existing.getSchema().getFields())
+            .sameType(SparkSchemas.toSparkSchema(replacement.getSchema().getFields()))
+        && Lists.transform(existing.getPartitionFields(), Field::name)
+            .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
+  }
+
+  static SchemaChange[] convertChanges(TableDefinition definition, TableChange... changes) {
+    List<SchemaChange> result = new ArrayList<>();
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.UpdateColumnComment update) {
+        result.add(createComment(definition, result, update.fieldNames(), update.newComment()));
+      } else {
+        result.add(convertChange(change));
+        if (change instanceof TableChange.AddColumn add && add.comment() != null) {
+          result.add(createComment(definition, result, add.fieldNames(), add.comment()));
+        }
+      }
+    }
+    return result.toArray(SchemaChange[]::new);
+  }
+
+  private static SchemaChange createComment(
+      TableDefinition definition,
+      List<SchemaChange> earlierChanges,
+      String[] path,
+      String comment) {
+    checkArgument(
+        path.length == 1,
+        "Only top-level columns can have comments, not %s",
+        String.join(".", path));
+    Schema schema =
+        definition.applyChanges(earlierChanges.toArray(SchemaChange[]::new)).getSchema();
+    return SchemaChange.setProperty(COMMENT_PREFIX + schema.getField(path[0]).id(), comment);
+  }
+
+  private static SchemaChange convertChange(TableChange change) {
+    if (change instanceof TableChange.AddColumn add) {
+      checkArgument(
+          add.isNullable() && add.position() == null,
+          "New column %s must be nullable, and is always the last",
+          String.join(".", add.fieldNames()));
+      return new SchemaChange.AddColumn(
+          List.of(add.fieldNames()), SparkSchemas.fromSparkType(add.dataType()));
+    } else if (change instanceof TableChange.DeleteColumn delete) {
+      return new SchemaChange.DropColumn(List.of(delete.fieldNames()));
+    } else if (change instanceof TableChange.RenameColumn rename) {
+      return new SchemaChange.RenameColumn(List.of(rename.fieldNames()), rename.newName());
+    } else if (change instanceof TableChange.UpdateColumnType update) {
+      return new SchemaChange.WidenColumn(
+          List.of(update.fieldNames()), SparkSchemas.fromSparkType(update.newDataType()));
+    } else if (change instanceof TableChange.UpdateColumnNullability update && update.nullable()) {
+      return new SchemaChange.MakeNullable(List.of(update.fieldNames()));
+    } else if (change instanceof TableChange.SetProperty set) {
+      return SchemaChange.setProperty(set.property(), set.value());
+    } else if (change instanceof TableChange.RemoveProperty remove) {
+      return SchemaChange.removeProperty(remove.property());
+    }
+    throw new UnsupportedOperationException(
+        "Tablelog does not support the table change " + change.getClass().getSimpleName());
+  }
+}

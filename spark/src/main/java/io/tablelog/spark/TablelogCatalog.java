@@ -1,0 +1,274 @@
+package io.tablelog.spark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.client.TableExistsException;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.spark.procedure.Procedures;
+import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.Warehouse;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
+import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
+import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.NamespaceChange;
+import org.apache.spark.sql.connector.catalog.ProcedureCatalog;
+import org.apache.spark.sql.connector.catalog.StagedTable;
+import org.apache.spark.sql.connector.catalog.StagingTableCatalog;
+import org.apache.spark.sql.connector.catalog.SupportsNamespaces;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/**
+ * The Spark catalog of one warehouse. Its tables are in the namespace "default", and its procedures
+ * in "system".
+ */
+public final class TablelogCatalog
+    implements StagingTableCatalog, SupportsNamespaces, ProcedureCatalog {
+  private static final String NAMESPACE = "default";
+  private static final String PROCEDURE_NAMESPACE = "system";
+
+  private String name = "";
+  private CaseInsensitiveStringMap options = CaseInsensitiveStringMap.empty();
+
+  @Override
+  public void initialize(String catalogName, CaseInsensitiveStringMap catalogOptions) {
+    name = catalogName;
+    options = catalogOptions;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public String[] defaultNamespace() {
+    return new String[] {NAMESPACE};
+  }
+
+  private Warehouse getWarehouse() {
+    return DriverResources.getCurrent().getWarehouse(name, options);
+  }
+
+  @Override
+  public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
+    checkNamespace(namespace);
+    return getWarehouse().getCatalog().listTables().stream()
+        .map(table -> Identifier.of(namespace, table))
+        .toArray(Identifier[]::new);
+  }
+
+  @Override
+  public Table loadTable(Identifier identifier) throws NoSuchTableException {
+    return new TablelogTable(qualifyName(identifier), loadHead(identifier));
+  }
+
+  @Override
+  public Table loadTable(Identifier identifier, String version) throws NoSuchTableException {
+    checkArgument(
+        version.matches("[0-9]{1,18}"),
+        "VERSION AS OF requires a version number, not '%s'",
+        version);
+    TableVersion head = loadHead(identifier);
+    return new TablelogTable(
+        qualifyName(identifier),
+        head.travelTo(head.table().getSnapshotAt(Long.parseLong(version))));
+  }
+
+  @Override
+  public Table loadTable(Identifier identifier, long timestampMicros) throws NoSuchTableException {
+    TableVersion head = loadHead(identifier);
+    return new TablelogTable(
+        qualifyName(identifier),
+        head.travelTo(
+            head.table().getSnapshotAt(Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS))));
+  }
+
+  private Optional<TableVersion> findHead(Identifier identifier) {
+    try {
+      return namespaceExists(identifier.namespace())
+          ? Optional.of(getWarehouse().loadHead(identifier.name()))
+          : Optional.empty();
+    } catch (TableNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  private TableVersion loadHead(Identifier identifier) throws NoSuchTableException {
+    return findHead(identifier).orElseThrow(() -> new NoSuchTableException(identifier));
+  }
+
+  private String qualifyName(Identifier identifier) {
+    return name + "." + identifier;
+  }
+
+  @Override
+  public Table createTable(Identifier identifier, TableInfo info)
+      throws TableAlreadyExistsException, NoSuchNamespaceException {
+    return stageCreate(identifier, info);
+  }
+
+  /** The table is visible, and empty, while the query of a CREATE TABLE AS SELECT runs. */
+  @Override
+  public StagedTable stageCreate(Identifier identifier, TableInfo info)
+      throws TableAlreadyExistsException, NoSuchNamespaceException {
+    checkNamespace(identifier.namespace());
+    try {
+      getWarehouse()
+          .getCatalog()
+          .createTable(identifier.name(), TableDefinitions.createDefinition(info));
+    } catch (TableExistsException e) {
+      throw new TableAlreadyExistsException(identifier);
+    }
+    TableVersion created = getWarehouse().loadHead(identifier.name());
+    return new StagedTablelogTable(
+        qualifyName(identifier),
+        created,
+        () -> {
+          if (created.table().getSnapshot().getVersion() == created.snapshot().getIncarnation()) {
+            dropTable(identifier);
+          }
+        });
+  }
+
+  @Override
+  public StagedTable stageReplace(Identifier identifier, TableInfo info)
+      throws NoSuchTableException {
+    return stageOverwrite(identifier, loadHead(identifier), info);
+  }
+
+  @Override
+  public StagedTable stageCreateOrReplace(Identifier identifier, TableInfo info)
+      throws NoSuchNamespaceException {
+    Optional<TableVersion> head = findHead(identifier);
+    try {
+      return head.isPresent()
+          ? stageOverwrite(identifier, head.get(), info)
+          : stageCreate(identifier, info);
+    } catch (TableAlreadyExistsException e) {
+      throw new IllegalStateException(
+          "Another writer has just created " + qualifyName(identifier), e);
+    }
+  }
+
+  /**
+   * Without staging, Spark drops the table before it runs the query, and a failed query loses it.
+   */
+  private StagedTable stageOverwrite(Identifier identifier, TableVersion head, TableInfo info) {
+    checkArgument(
+        TableDefinitions.hasSameLayout(
+            head.getDefinition(), TableDefinitions.createDefinition(info)),
+        "Cannot atomically replace %s %s with other columns or partitioning; alter or drop it first",
+        qualifyName(identifier),
+        head.getDefinition());
+    return new StagedTablelogTable(qualifyName(identifier), head, () -> {});
+  }
+
+  @Override
+  public Table alterTable(Identifier identifier, TableChange... changes)
+      throws NoSuchTableException {
+    TableVersion head = loadHead(identifier);
+    if (changes.length > 0) {
+      head.table().alter(TableDefinitions.convertChanges(head.getDefinition(), changes));
+    }
+    return loadTable(identifier);
+  }
+
+  @Override
+  public boolean dropTable(Identifier identifier) {
+    if (!namespaceExists(identifier.namespace())) {
+      return false;
+    }
+    try {
+      getWarehouse().getCatalog().dropTable(identifier.name());
+      return true;
+    } catch (TableNotFoundException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void renameTable(Identifier from, Identifier to) {
+    throw new UnsupportedOperationException("Tablelog tables cannot be renamed");
+  }
+
+  @Override
+  public boolean namespaceExists(String[] namespace) {
+    return namespace.length == 1 && namespace[0].equalsIgnoreCase(NAMESPACE);
+  }
+
+  private void checkNamespace(String[] namespace) throws NoSuchNamespaceException {
+    if (!namespaceExists(namespace)) {
+      throw new NoSuchNamespaceException(namespace);
+    }
+  }
+
+  @Override
+  public String[][] listNamespaces() {
+    return new String[][] {defaultNamespace()};
+  }
+
+  @Override
+  public String[][] listNamespaces(String[] namespace) throws NoSuchNamespaceException {
+    if (namespace.length == 0) {
+      return listNamespaces();
+    }
+    checkNamespace(namespace);
+    return new String[0][];
+  }
+
+  @Override
+  public Map<String, String> loadNamespaceMetadata(String[] namespace)
+      throws NoSuchNamespaceException {
+    checkNamespace(namespace);
+    return Map.of();
+  }
+
+  @Override
+  public void createNamespace(String[] namespace, Map<String, String> metadata) {
+    throw createNamespaceException();
+  }
+
+  @Override
+  public void alterNamespace(String[] namespace, NamespaceChange... changes) {
+    throw createNamespaceException();
+  }
+
+  @Override
+  public boolean dropNamespace(String[] namespace, boolean cascade) {
+    throw createNamespaceException();
+  }
+
+  private static UnsupportedOperationException createNamespaceException() {
+    return new UnsupportedOperationException(
+        "A Tablelog catalog has exactly one namespace, \"" + NAMESPACE + "\"");
+  }
+
+  @Override
+  public UnboundProcedure loadProcedure(Identifier identifier) {
+    checkArgument(
+        Arrays.equals(identifier.namespace(), new String[] {PROCEDURE_NAMESPACE}),
+        "Procedures are in the namespace %s.%s; found %s",
+        name,
+        PROCEDURE_NAMESPACE,
+        identifier);
+    return Procedures.loadProcedure(identifier.name(), getWarehouse());
+  }
+
+  @Override
+  public Identifier[] listProcedures(String[] namespace) {
+    return Procedures.listNames().stream()
+        .map(procedure -> Identifier.of(new String[] {PROCEDURE_NAMESPACE}, procedure))
+        .toArray(Identifier[]::new);
+  }
+}

@@ -1,0 +1,137 @@
+package io.tablelog.spark.parquet;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.parquet.MessageTypes;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.mapred.FileSplit;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+import org.apache.parquet.HadoopReadOptions;
+import org.apache.parquet.filter2.predicate.FilterApi;
+import org.apache.parquet.filter2.predicate.FilterPredicate;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.ParquetInputFormat;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.io.SeekableInputStream;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.spark.sql.catalyst.util.RebaseDateTime;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFilters;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
+import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
+import org.apache.spark.sql.internal.LegacyBehaviorPolicy;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+
+/** Runs Spark's vectorized Parquet reader on a stream, with no Hadoop file system for the store. */
+public final class VectorizedFileReader {
+  private static final String REBASE_MODE = "CORRECTED";
+
+  // The reader requires a Hadoop path, but never opens it when it is given a stream and a footer.
+  private static final org.apache.hadoop.fs.Path UNOPENED_PATH =
+      new org.apache.hadoop.fs.Path("file:///tablelog-data-file");
+
+  private VectorizedFileReader() {}
+
+  /**
+   * What to read from each file.
+   *
+   * @param columns under their names in {@code definition}
+   * @param filters row groups and pages that match none of their rows may be skipped
+   */
+  public record Request(
+      TableDefinition definition, StructType columns, List<Filter> filters, int batchRowCount)
+      implements Serializable {}
+
+  /** Returns a reader of batches from the row groups whose midpoint is in the byte range. */
+  public static VectorizedParquetRecordReader openReader(
+      Request request, DataFile file, SeekableInputStream stream, long offset, long length)
+      throws IOException, InterruptedException {
+    Configuration configuration = ParquetConfigurations.createConfiguration();
+    HadoopInputFile inputFile =
+        HadoopInputFile.fromStatus(
+            new FileStatus(file.getByteCount(), false, 1, 0, 0, UNOPENED_PATH), configuration);
+    ParquetMetadata footer =
+        ParquetFileReader.readFooter(
+            inputFile,
+            HadoopReadOptions.builder(configuration).withRange(offset, offset + length).build(),
+            stream);
+    MessageType fileSchema = footer.getFileMetaData().getSchema();
+    FileProjection projection =
+        new FileProjection(request.definition(), fileSchema, file.hasFieldIds(), configuration);
+    configuration.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
+    configuration.set(
+        ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(),
+        projection.renameColumns(request.columns()).json());
+    convertFilters(request, fileSchema, projection)
+        .ifPresent(filter -> ParquetInputFormat.setFilterPredicate(configuration, filter));
+
+    VectorizedParquetRecordReader reader =
+        new VectorizedParquetRecordReader(
+            null, REBASE_MODE, "UTC", REBASE_MODE, "UTC", false, request.batchRowCount());
+    reader.initialize(
+        new FileSplit(UNOPENED_PATH, offset, length, new String[0]),
+        new TaskAttemptContextImpl(configuration, new TaskAttemptID()),
+        Option.apply(inputFile),
+        Option.apply(stream),
+        Option.apply(footer));
+    reader.enableReturningBatches();
+    return reader;
+  }
+
+  private static Optional<FilterPredicate> convertFilters(
+      Request request, MessageType fileSchema, FileProjection projection) {
+    ParquetFilters converter =
+        new ParquetFilters(
+            fileSchema,
+            true,
+            true,
+            true,
+            true,
+            10,
+            true,
+            new RebaseDateTime.RebaseSpec(LegacyBehaviorPolicy.CORRECTED(), Option.empty()));
+    Schema schema = request.definition().getSchema();
+    return request.filters().stream()
+        .filter(
+            filter ->
+                Arrays.stream(filter.v2references())
+                    .allMatch(
+                        path -> canFilterColumn(schema.getField(path[0]), fileSchema, projection)))
+        .map(converter::createFilter)
+        .filter(Option::isDefined)
+        .map(Option::get)
+        .reduce(FilterApi::and);
+  }
+
+  /**
+   * Parquet filters match columns by name, ignore NaN, and convert literals to the stored type
+   * without a range check. So they are safe only on columns that the file stores as the table has
+   * them.
+   */
+  private static boolean canFilterColumn(
+      Field field, MessageType fileSchema, FileProjection projection) {
+    if (field.type().isFloatingPoint()
+        || !projection.findColumnName(field).equals(Optional.of(field.name()))) {
+      return false;
+    }
+    var stored = fileSchema.getType(field.name()).asPrimitiveType();
+    var expected = MessageTypes.convertField(field).asPrimitiveType();
+    return stored.getPrimitiveTypeName() == expected.getPrimitiveTypeName()
+        && (stored.getLogicalTypeAnnotation() == null
+            || stored.getLogicalTypeAnnotation().equals(LogicalTypeAnnotation.intType(32, true))
+            || stored.getLogicalTypeAnnotation().equals(LogicalTypeAnnotation.intType(64, true))
+            || stored.getLogicalTypeAnnotation().equals(expected.getLogicalTypeAnnotation()));
+  }
+}

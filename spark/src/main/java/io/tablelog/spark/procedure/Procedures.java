@@ -1,0 +1,124 @@
+package io.tablelog.spark.procedure;
+
+import static io.tablelog.spark.procedure.SqlProcedure.addBatchParameters;
+import static io.tablelog.spark.procedure.SqlProcedure.allowValue;
+import static io.tablelog.spark.procedure.SqlProcedure.requireText;
+
+import io.tablelog.client.Transaction;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.spark.procedure.SqlProcedure.Arguments;
+import io.tablelog.spark.procedure.SqlProcedure.Result;
+import io.tablelog.spark.read.FileTaskTable;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.Warehouse;
+import java.util.List;
+import org.apache.spark.network.util.JavaUtils;
+import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
+import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
+import org.apache.spark.sql.types.DataTypes;
+
+/** The procedures of a catalog. They supply Spark's execution to the engine-independent jobs. */
+public final class Procedures {
+  private static final List<SqlProcedure> PROCEDURES =
+      List.of(
+          new SqlProcedure(
+              "merge",
+              "Upserts a view or table by key, and redoes only what concurrent commits change.",
+              addBatchParameters(
+                  requireText("table"),
+                  requireText("source"),
+                  requireText("key"),
+                  allowValue("reservation", DataTypes.StringType),
+                  allowValue("max_rounds", DataTypes.IntegerType)),
+              Procedures::mergeRows),
+          new SqlProcedure(
+              "compact",
+              "Rewrites small files into large ones.",
+              new ProcedureParameter[] {
+                requireText("table"),
+                allowValue("condition", DataTypes.StringType),
+                allowValue("sort_by", DataTypes.StringType),
+                allowValue("target_size", DataTypes.StringType),
+                allowValue("rewrite_all", DataTypes.BooleanType)
+              },
+              Procedures::compactFiles),
+          new SqlProcedure(
+              "import",
+              "Adds existing Parquet files in place, and creates the table if necessary.",
+              addBatchParameters(requireText("table"), requireText("location")),
+              Procedures::importFiles));
+
+  private Procedures() {}
+
+  public static List<String> listNames() {
+    return PROCEDURES.stream().map(SqlProcedure::name).toList();
+  }
+
+  public static UnboundProcedure loadProcedure(String name, Warehouse warehouse) {
+    return PROCEDURES.stream()
+        .filter(procedure -> procedure.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "Unknown procedure " + name + "; expected one of " + listNames()))
+        .attachWarehouse(warehouse);
+  }
+
+  private static Result mergeRows(Warehouse warehouse, Arguments arguments) {
+    RedoPolicy policy =
+        new RedoPolicy(
+            arguments
+                .findText("reservation")
+                .map(Warehouse::parseDuration)
+                .orElse(RedoPolicy.DEFAULT.reservation()),
+            arguments
+                .findText("max_rounds")
+                .map(Integer::parseInt)
+                .orElse(RedoPolicy.DEFAULT.maxRoundCount()));
+    return arguments.commitJob(
+        new SparkMergeJob(
+            warehouse.loadHead(arguments.getText("table")),
+            arguments.getText("source"),
+            arguments.getNames("key"),
+            policy));
+  }
+
+  private static Result compactFiles(Warehouse warehouse, Arguments arguments) {
+    TableVersion head = warehouse.loadHead(arguments.getText("table"));
+    CompactionOptions options =
+        new CompactionOptions(
+            FileTaskTable.parseCondition(head, arguments.findText("condition").orElse("true")),
+            arguments
+                .findText("target_size")
+                .map(JavaUtils::byteStringAsBytes)
+                .orElse(CompactionOptions.DEFAULT_TARGET_BYTE_COUNT),
+            arguments.getNames("sort_by"),
+            arguments.findText("rewrite_all").map(Boolean::parseBoolean).orElse(false));
+    CompactionResult result =
+        new Compactor(
+                head.table(),
+                options,
+                (write, groups, unused) ->
+                    new RowJobs(head, (Transaction) write)
+                        .copyGroups(groups, options.sortColumns()),
+                ProgressListener.NONE)
+            .runPass();
+    return new Result(
+        "version BIGINT, added_file_count BIGINT, removed_file_count BIGINT, deferred_partition_count INT",
+        result.version(),
+        result.added().fileCount(),
+        result.removed().fileCount(),
+        result.deferredPartitionCount());
+  }
+
+  private static Result importFiles(Warehouse warehouse, Arguments arguments) {
+    return arguments.commitJob(
+        SparkImportJob.create(
+            warehouse, arguments.getText("table"), arguments.getText("location")));
+  }
+}

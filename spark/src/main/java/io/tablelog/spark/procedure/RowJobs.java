@@ -1,0 +1,153 @@
+package io.tablelog.spark.procedure;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.PeekingIterator;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.jobs.rewrite.FileRewrite;
+import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.read.FileTaskTable;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.write.TaskWriterFactory;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.functions;
+import scala.Option;
+
+/**
+ * Runs Spark jobs that read a transaction's files and write new ones, without adding them. Columns
+ * are named by a prefix and their position, so that no table column needs quoting or can collide.
+ */
+final class RowJobs {
+  /** The index of the group of files that a row came from. */
+  static final String GROUP = "group";
+
+  private final TableVersion version;
+  private final TaskWriterFactory writers;
+  private final List<Field> fields;
+
+  private record GroupFiles(int group, List<DataFile> files) implements Serializable {}
+
+  RowJobs(TableVersion head, Transaction transaction) {
+    this.version = head.travelTo(transaction.getSnapshot());
+    this.fields = version.getSchema().getFields();
+    // The writers omit the group, which follows the table's columns.
+    List<Expression> tableColumns =
+        IntStream.range(0, fields.size())
+            .<Expression>mapToObj(
+                index ->
+                    new BoundReference(
+                        index, SparkSchemas.toSparkType(fields.get(index).type()), true))
+            .toList();
+    this.writers =
+        new TaskWriterFactory(version.getFiles(), transaction.getFileAllocator(), tableColumns);
+  }
+
+  TableVersion getVersion() {
+    return version;
+  }
+
+  Column getColumn(String prefix, Field field) {
+    return functions.col(prefix + fields.indexOf(field));
+  }
+
+  /** Returns the column with the location of a row's file. */
+  Column getFileColumn(String prefix) {
+    return functions.col(prefix + fields.size());
+  }
+
+  Column[] getColumns(String prefix, List<Field> selected) {
+    return selected.stream().map(field -> getColumn(prefix, field)).toArray(Column[]::new);
+  }
+
+  static Dataset<Row> renameColumns(Dataset<Row> rows, String prefix) {
+    return rows.toDF(
+        IntStream.range(0, rows.schema().size())
+            .mapToObj(index -> prefix + index)
+            .toArray(String[]::new));
+  }
+
+  Dataset<Row> readFiles(List<DataFile> files, String prefix) {
+    return renameColumns(FileTaskTable.readFiles(version, files), prefix);
+  }
+
+  /** Reads each group in one task, and adds the column {@link #GROUP}. */
+  Dataset<Row> readGroups(List<List<DataFile>> groups, String prefix) {
+    return renameColumns(FileTaskTable.readGroups(version, groups), prefix)
+        .withColumn(GROUP, functions.spark_partition_id());
+  }
+
+  /** Copies the rows of each group, whose files are in one partition. */
+  List<FileRewrite> copyGroups(List<List<DataFile>> groups, List<String> sortColumns) {
+    Dataset<Row> rows = readGroups(groups, "c");
+    if (!sortColumns.isEmpty()) {
+      rows =
+          rows.sortWithinPartitions(
+              getColumns("c", sortColumns.stream().map(version.getSchema()::getField).toList()));
+    }
+    return writeGroups(groups, rows, "c");
+  }
+
+  /**
+   * Writes each group's rows to files of its own. Within a task, {@code rows} should be ordered by
+   * group and partition; otherwise there are more files.
+   */
+  List<FileRewrite> writeGroups(List<List<DataFile>> groups, Dataset<Row> rows, String prefix) {
+    QueryExecution query =
+        rows.select(ObjectArrays.concat(getColumns(prefix, fields), functions.col(GROUP)))
+            .queryExecution();
+    TaskWriterFactory factory = writers;
+    int groupOrdinal = fields.size();
+    List<GroupFiles> written =
+        SQLExecution.withNewExecutionId(
+            query,
+            Option.apply("tablelog rewrite"),
+            () ->
+                query
+                    .toRdd()
+                    .toJavaRDD()
+                    .mapPartitions(
+                        taskRows -> writeTask(factory, taskRows, groupOrdinal).iterator())
+                    .collect());
+    ListMultimap<Integer, DataFile> outputs = ArrayListMultimap.create();
+    written.forEach(group -> outputs.putAll(group.group(), group.files()));
+    return IntStream.range(0, groups.size())
+        .mapToObj(group -> new FileRewrite(groups.get(group), outputs.get(group)))
+        .toList();
+  }
+
+  private static List<GroupFiles> writeTask(
+      TaskWriterFactory factory, Iterator<InternalRow> taskRows, int groupOrdinal)
+      throws IOException {
+    List<GroupFiles> written = new ArrayList<>();
+    PeekingIterator<InternalRow> rows = Iterators.peekingIterator(taskRows);
+    while (rows.hasNext()) {
+      int group = requireNonNull(rows.peek()).getInt(groupOrdinal);
+      try (var writer = factory.createWriter()) {
+        while (rows.hasNext() && requireNonNull(rows.peek()).getInt(groupOrdinal) == group) {
+          writer.write(requireNonNull(rows.next()));
+        }
+        written.add(new GroupFiles(group, writer.commit().files()));
+      }
+    }
+    return written;
+  }
+}

@@ -1,0 +1,131 @@
+package io.tablelog.spark.procedure;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.spark.session.Warehouse;
+import io.tablelog.spark.write.BatchIds;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.catalog.procedures.BoundProcedure;
+import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
+import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
+import org.apache.spark.sql.connector.read.LocalScan;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+
+/** A procedure with fixed parameters, which returns one row. */
+record SqlProcedure(
+    String name,
+    String description,
+    ProcedureParameter[] parameters,
+    BiFunction<Warehouse, Arguments, Result> body) {
+  /** The values of one call, by parameter name. Null arguments are absent. */
+  record Arguments(Map<String, String> values) {
+    Optional<String> findText(String parameter) {
+      return Optional.ofNullable(values.get(parameter));
+    }
+
+    String getText(String parameter) {
+      return findText(parameter)
+          .orElseThrow(
+              () -> new IllegalArgumentException("Argument " + parameter + " must not be null"));
+    }
+
+    List<String> getNames(String parameter) {
+      return Splitter.on(',')
+          .trimResults()
+          .omitEmptyStrings()
+          .splitToList(findText(parameter).orElse(""));
+    }
+
+    /** Runs {@code job} under the batch id of the arguments, or else of the session. */
+    Result commitJob(Job job) {
+      Map<String, String> options = new HashMap<>();
+      values.forEach((parameter, value) -> options.put(parameter.replace('_', '-'), value));
+      JobResult result =
+          BatchIds.takeBatchId(options).map(job::commit).orElseGet(job::commitWithoutBatchId);
+      return new Result(
+          "version BIGINT, duplicate BOOLEAN, added_file_count BIGINT, removed_file_count BIGINT, round_count INT",
+          result.version(),
+          result.duplicate(),
+          result.added().fileCount(),
+          result.removed().fileCount(),
+          result.roundCount());
+    }
+  }
+
+  record Result(String columns, Object... values) implements LocalScan {
+    @Override
+    public StructType readSchema() {
+      return StructType.fromDDL(columns);
+    }
+
+    @Override
+    public InternalRow[] rows() {
+      return new InternalRow[] {new GenericInternalRow(values)};
+    }
+  }
+
+  static ProcedureParameter requireText(String name) {
+    return ProcedureParameter.in(name, DataTypes.StringType).build();
+  }
+
+  static ProcedureParameter allowValue(String name, DataType type) {
+    return ProcedureParameter.in(name, type).defaultValue("NULL").build();
+  }
+
+  /** Returns {@code parameters} followed by those of a batch id. */
+  static ProcedureParameter[] addBatchParameters(ProcedureParameter... parameters) {
+    ProcedureParameter[] batch = {
+      allowValue("writer_id", DataTypes.StringType),
+      allowValue("batch_number", DataTypes.LongType),
+      allowValue("source_id", DataTypes.StringType)
+    };
+    return ObjectArrays.concat(parameters, batch, ProcedureParameter.class);
+  }
+
+  UnboundProcedure attachWarehouse(Warehouse warehouse) {
+    return new Attached(
+        name, description, parameters, arguments -> body.apply(warehouse, arguments));
+  }
+
+  private record Attached(
+      String name,
+      String description,
+      ProcedureParameter[] parameters,
+      Function<Arguments, Result> body)
+      implements UnboundProcedure, BoundProcedure {
+    @Override
+    public BoundProcedure bind(StructType inputType) {
+      return this;
+    }
+
+    @Override
+    public boolean isDeterministic() {
+      return false;
+    }
+
+    @Override
+    public Iterator<Scan> call(InternalRow input) {
+      Map<String, String> values = new HashMap<>();
+      for (int index = 0; index < parameters.length; index++) {
+        if (!input.isNullAt(index)) {
+          values.put(
+              parameters[index].name(), input.get(index, parameters[index].dataType()).toString());
+        }
+      }
+      return List.<Scan>of(body.apply(new Arguments(values))).iterator();
+    }
+  }
+}

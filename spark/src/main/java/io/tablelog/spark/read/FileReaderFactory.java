@@ -1,0 +1,83 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.parquet.VectorizedFileReader;
+import io.tablelog.spark.session.TableFiles;
+import io.tablelog.spark.session.TableVersion;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReader;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.vectorized.ColumnarBatch;
+
+/**
+ * Creates the readers of a scan. Partition columns and the file column are constants from the log,
+ * because imported files do not contain them.
+ *
+ * @param request the columns that are read from the files
+ */
+record FileReaderFactory(
+    TableFiles table, StructType readSchema, VectorizedFileReader.Request request)
+    implements PartitionReaderFactory {
+
+  static FileReaderFactory create(
+      TableVersion version, StructType readSchema, List<Filter> filters) {
+    TableDefinition definition = version.getDefinition();
+    StructType storedColumns =
+        new StructType(
+            Arrays.stream(readSchema.fields())
+                .filter(
+                    column ->
+                        definition
+                            .getSchema()
+                            .findField(column.name())
+                            .filter(
+                                field -> !definition.getPartitionFieldIds().contains(field.id()))
+                            .isPresent())
+                .toArray(StructField[]::new));
+    // Parquet treats a column that is not requested as null when it filters pages.
+    Set<String> storedNames = Set.of(storedColumns.fieldNames());
+    List<Filter> storedFilters =
+        filters.stream()
+            .filter(
+                filter ->
+                    Arrays.stream(filter.v2references())
+                        .allMatch(path -> storedNames.contains(path[0])))
+            .toList();
+    int batchRowCount = SQLConf.get().parquetVectorizedReaderBatchSize();
+    return new FileReaderFactory(
+        version.getFiles(),
+        readSchema,
+        new VectorizedFileReader.Request(definition, storedColumns, storedFilters, batchRowCount));
+  }
+
+  /**
+   * Returns whether files must be opened. Otherwise their row counts suffice, and they cannot be
+   * split.
+   */
+  boolean readsFiles() {
+    return !request.columns().isEmpty();
+  }
+
+  @Override
+  public boolean supportColumnarReads(InputPartition partition) {
+    return true;
+  }
+
+  @Override
+  public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition partition) {
+    return new FileTaskReader(this, (FileTask) partition);
+  }
+
+  @Override
+  public PartitionReader<InternalRow> createReader(InputPartition partition) {
+    throw new UnsupportedOperationException("Tablelog scans are columnar");
+  }
+}

@@ -1,0 +1,124 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.spark.convert.SparkPredicates;
+import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.session.TableVersion;
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.expressions.NamedReference;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.Option;
+
+/** A relation over given files, for procedures that choose their own inputs. */
+public final class FileTaskTable implements SupportsRead {
+  private final TableVersion version;
+  private final List<DataFile> files;
+  private final InputPartition[] tasks;
+
+  private FileTaskTable(TableVersion version, List<DataFile> files, InputPartition[] tasks) {
+    this.version = version;
+    this.files = files;
+    this.tasks = tasks;
+  }
+
+  /** Returns the table's columns and its {@link FileColumn}. A task reads whole files. */
+  public static Dataset<Row> readFiles(TableVersion version, List<DataFile> files) {
+    return new FileTaskTable(version, files, FileTask.planTasks(files, false)).toDataset();
+  }
+
+  /** Reads as {@link #readFiles} does, with one Spark partition for each group. */
+  public static Dataset<Row> readGroups(TableVersion version, List<List<DataFile>> groups) {
+    return new FileTaskTable(
+            version,
+            groups.stream().flatMap(List::stream).toList(),
+            groups.stream().map(FileTask::ofFiles).toArray(InputPartition[]::new))
+        .toDataset();
+  }
+
+  /** Returns a predicate that matches at least the rows that a SQL condition matches. */
+  public static Predicate parseCondition(TableVersion version, String condition) {
+    var leaf =
+        readFiles(version, List.of())
+            .where(condition)
+            .queryExecution()
+            .optimizedPlan()
+            .collectLeaves()
+            .head();
+    // The optimizer removes the scan when the condition is false.
+    return leaf instanceof DataSourceV2ScanRelation relation
+            && relation.scan() instanceof FileScan scan
+        ? scan.getPredicate()
+        : Predicates.alwaysFalse();
+  }
+
+  private Dataset<Row> toDataset() {
+    return org.apache.spark.sql.classic.Dataset.ofRows(
+        org.apache.spark.sql.classic.SparkSession.active(),
+        DataSourceV2Relation.create(this, Option.empty(), Option.empty()));
+  }
+
+  @Override
+  public String name() {
+    return version.table().getName();
+  }
+
+  @Override
+  public Column[] columns() {
+    StructType schema = SparkSchemas.toSparkSchema(version.getSchema().getFields());
+    return CatalogV2Util.structTypeToV2Columns(
+        schema.add(FileColumn.forSchema(version.getSchema()).name(), DataTypes.StringType, false));
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(TableCapability.BATCH_READ);
+  }
+
+  @Override
+  public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+    return new TablelogScanBuilder(
+        version.getSchema(),
+        (readSchema, conjuncts) ->
+            new FixedScan(
+                readSchema, SparkPredicates.convertConservatively(version.getSchema(), conjuncts)));
+  }
+
+  private final class FixedScan extends FileScan {
+    FixedScan(StructType readSchema, Predicate predicate) {
+      super(version, readSchema, predicate, List.of());
+    }
+
+    @Override
+    public synchronized List<DataFile> getFiles() {
+      return files;
+    }
+
+    @Override
+    public InputPartition[] planInputPartitions() {
+      return tasks;
+    }
+
+    @Override
+    public NamedReference[] filterAttributes() {
+      return new NamedReference[0];
+    }
+
+    @Override
+    public void filter(org.apache.spark.sql.connector.expressions.filter.Predicate[] conjuncts) {}
+  }
+}

@@ -1,0 +1,91 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.convert.SparkPredicates;
+import io.tablelog.spark.session.TableVersion;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.sql.connector.expressions.FieldReference;
+import org.apache.spark.sql.connector.expressions.NamedReference;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.internal.connector.PredicateUtils;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** The scan of a query. It skips files, row groups and pages, and can be read as a stream. */
+public final class QueryScan extends FileScan {
+  private final CaseInsensitiveStringMap options;
+  private final List<Object> identity;
+
+  public QueryScan(
+      TableVersion version,
+      StructType readSchema,
+      Predicate[] conjuncts,
+      CaseInsensitiveStringMap options) {
+    super(
+        version,
+        readSchema,
+        SparkPredicates.convertConservatively(version.getSchema(), conjuncts),
+        convertFilters(version.getSchema(), conjuncts));
+    this.options = options;
+    this.identity = List.of(version.getIdentity(), readSchema, List.of(conjuncts), options);
+  }
+
+  private static List<Filter> convertFilters(Schema schema, Predicate[] conjuncts) {
+    // Literals would otherwise pass through java.sql.Date, which lacks ten days of 1582.
+    SQLConf settings = new SQLConf();
+    settings.setConfString(SQLConf.DATETIME_JAVA8API_ENABLED().key(), "true");
+    // Spark's conversion silently drops the operands of OR that it cannot convert.
+    return Arrays.stream(conjuncts)
+        .filter(
+            conjunct ->
+                SparkPredicates.convertExactly(schema, conjunct).isPresent() && hasV1Form(conjunct))
+        .map(
+            conjunct ->
+                SQLConf.withExistingConf(settings, () -> PredicateUtils.toV1(conjunct).get()))
+        .toList();
+  }
+
+  private static boolean hasV1Form(Predicate predicate) {
+    return PredicateUtils.toV1(predicate).isDefined()
+        && Arrays.stream(predicate.children())
+            .allMatch(child -> !(child instanceof Predicate operand) || hasV1Form(operand));
+  }
+
+  @Override
+  public NamedReference[] filterAttributes() {
+    Set<String> readNames = Set.of(readSchema().fieldNames());
+    return getVersion().getDefinition().getPartitionFields().stream()
+        .map(Field::name)
+        .filter(readNames::contains)
+        .map(FieldReference::column)
+        .toArray(NamedReference[]::new);
+  }
+
+  @Override
+  public void filter(Predicate[] conjuncts) {
+    Schema schema = getVersion().getSchema();
+    retainFiles(SparkPredicates.convertConservatively(schema, conjuncts).bind(schema)::mayMatch);
+  }
+
+  @Override
+  public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
+    return new AppendStream(getVersion(), createFactory(), options);
+  }
+
+  /** Equal scans let Spark reuse exchanges and subqueries. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof QueryScan scan && identity.equals(scan.identity);
+  }
+
+  @Override
+  public int hashCode() {
+    return identity.hashCode();
+  }
+}

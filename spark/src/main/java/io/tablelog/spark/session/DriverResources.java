@@ -1,0 +1,81 @@
+package io.tablelog.spark.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerApplicationEnd;
+import org.apache.spark.scheduler.SparkListenerEvent;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes the driver's resources when their SQL execution or their application ends. Spark does not
+ * abort a write whose query fails in an earlier stage, and its lease would be renewed forever.
+ */
+public final class DriverResources extends SparkListener {
+  private static @Nullable DriverResources current;
+
+  private final SparkContext context;
+  private final ListMultimap<Long, Runnable> executionCleanups =
+      Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
+  private final Map<Object, Warehouse> warehouses = new ConcurrentHashMap<>();
+
+  private DriverResources(SparkContext context) {
+    this.context = context;
+  }
+
+  /** Returns the resources of the running application. */
+  public static synchronized DriverResources getCurrent() {
+    SparkContext context = SparkSession.active().sparkContext();
+    if (current == null || !current.context.equals(context)) {
+      current = new DriverResources(context);
+      context.addSparkListener(current);
+    }
+    return current;
+  }
+
+  /** Returns the id of the SQL execution that runs on this thread. */
+  public long getExecutionId() {
+    String executionId = context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
+    checkState(executionId != null, "A Tablelog write must run inside a Spark SQL execution");
+    return Long.parseLong(executionId);
+  }
+
+  /** Runs {@code cleanup}, which must not block, when this thread's SQL execution ends. */
+  public void runAfterExecution(Runnable cleanup) {
+    executionCleanups.put(getExecutionId(), cleanup);
+  }
+
+  /** Returns the warehouse for catalog {@code options}. All sessions share its connections. */
+  public Warehouse getWarehouse(String catalogName, CaseInsensitiveStringMap options) {
+    return warehouses.computeIfAbsent(
+        Map.copyOf(options), key -> Warehouse.open(catalogName, options, context.applicationId()));
+  }
+
+  @Override
+  public void onOtherEvent(SparkListenerEvent event) {
+    if (event instanceof SparkListenerSQLExecutionEnd end) {
+      executionCleanups.removeAll(end.executionId()).forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public void onApplicationEnd(SparkListenerApplicationEnd event) {
+    closeWarehouses();
+  }
+
+  /** Releases all leases and connections. Later statements connect again. */
+  public void closeWarehouses() {
+    warehouses.values().forEach(warehouse -> warehouse.getCatalog().close());
+    warehouses.clear();
+  }
+}

@@ -1,0 +1,5 @@
+/** Connections to a warehouse from drivers and executors. */
+@NullMarked
+package io.tablelog.spark.session;
+
+import org.jspecify.annotations.NullMarked;

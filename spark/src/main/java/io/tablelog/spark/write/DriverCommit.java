@@ -1,0 +1,86 @@
+package io.tablelog.spark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.client.TableWrite;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.TableVersion;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The driver's side of one commit: a blind append unless the write reads or removes files. */
+final class DriverCommit {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverCommit.class);
+
+  private final TableVersion target;
+  private final @Nullable Replacement replacement;
+  private final TableWrite write;
+
+  /** Begins the commit. It is closed at the latest when this thread's SQL execution ends. */
+  DriverCommit(
+      TableVersion target, String operation, ReadSet reads, @Nullable Replacement replacement) {
+    checkState(
+        !target.timeTravel(),
+        "Cannot write to an earlier version of table %s",
+        target.table().getName());
+    this.target = target;
+    this.replacement = replacement;
+    if (replacement != null) {
+      replacement.addReads(reads);
+    }
+    TableWrite begun =
+        replacement == null && reads.isEmpty()
+            ? target.table().beginAppend()
+            : reads.beginTransaction();
+    this.write = begun;
+    DriverResources.getCurrent()
+        .runAfterExecution(
+            () -> {
+              if (begun instanceof Transaction transaction) {
+                var unused = transaction.getAsync().close();
+              } else {
+                begun.close();
+              }
+            });
+    write.setOperation(operation);
+    if (replacement != null && write instanceof Transaction transaction) {
+      transaction.declare(replacement.getScope());
+    }
+  }
+
+  FileAllocator getFileAllocator() {
+    return write.getFileAllocator();
+  }
+
+  /**
+   * Commits the files of the task attempts that Spark accepted. Other attempts wrote to other
+   * paths, which no commit names. A named batch is committed even if it is empty, because its rerun
+   * may not be.
+   */
+  void commitFiles(List<DataFile> files, Optional<BatchId> batch) {
+    List<DataFile> removedFiles = List.of();
+    if (replacement != null && write instanceof Transaction transaction) {
+      removedFiles = replacement.findFiles(transaction, files);
+      transaction.removeFiles(removedFiles);
+    }
+    write.addFiles(files);
+    if (!files.isEmpty() || !removedFiles.isEmpty() || batch.isPresent()) {
+      Committed committed =
+          batch.isPresent() ? write.commit(batch.get()) : write.commitWithoutBatchId();
+      LOG.info(
+          "Table {} has batch {} in version={}, duplicate={}",
+          target.table().getName(),
+          batch.orElse(null),
+          committed.version(),
+          committed.duplicate());
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.tablelog.spark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.spark.read.FileScan;
+import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.VersionedTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a write's query reads from the table that it writes. Spark plans an insert-only MERGE and
+ * INSERT ... SELECT as plain appends, so the reads have to be found in the query plan.
+ */
+public final class ReadSet {
+  private final TableVersion target;
+  private final List<Predicate> predicates = new ArrayList<>();
+  private @Nullable Snapshot oldestSnapshot;
+
+  private ReadSet(TableVersion target) {
+    this.target = target;
+  }
+
+  /** Returns the reads of the SQL execution that runs on this thread. */
+  static ReadSet findReads(TableVersion target) {
+    return findReads(
+        target,
+        SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId())
+            .optimizedPlan());
+  }
+
+  public static ReadSet findReads(TableVersion target, LogicalPlan plan) {
+    ReadSet reads = new ReadSet(target);
+    reads.addPlan(plan);
+    return reads;
+  }
+
+  static ReadSet createEmpty(TableVersion target) {
+    return new ReadSet(target);
+  }
+
+  private void addPlan(LogicalPlan plan) {
+    plan.foreachWithSubqueries(
+        node -> {
+          if (node instanceof DataSourceV2ScanRelation relation
+              && relation.scan() instanceof FileScan scan) {
+            addRead(scan.getVersion(), scan.getPredicate());
+          } else if (node instanceof DataSourceV2Relation relation
+              && relation.table() instanceof VersionedTable table) {
+            addRead(table.getTableVersion(), Predicates.alwaysTrue());
+          } else if (node instanceof InMemoryRelation cached) {
+            addPlan(cached.cacheBuilder().logicalPlan());
+          }
+          return scala.runtime.BoxedUnit.UNIT;
+        });
+  }
+
+  void addRead(TableVersion version, Predicate predicate) {
+    if (!version.timeTravel() && version.getTableId().equals(target.getTableId())) {
+      predicates.add(predicate);
+      if (oldestSnapshot == null || version.snapshot().getVersion() < oldestSnapshot.getVersion()) {
+        oldestSnapshot = version.snapshot();
+      }
+    }
+  }
+
+  public boolean isEmpty() {
+    return predicates.isEmpty();
+  }
+
+  /** Begins a transaction that has made these reads, at the oldest of their versions. */
+  Transaction beginTransaction() {
+    Transaction transaction =
+        oldestSnapshot == null
+            ? target.table().beginTransaction()
+            : target.table().beginTransaction(oldestSnapshot);
+    try {
+      // The predicates name columns of the version that the query was planned on.
+      checkState(
+          transaction.getDefinition().getSchema().equals(target.getSchema()),
+          "The schema of table %s changed after the query was planned; run it again",
+          target.table().getName());
+      predicates.forEach(transaction::recordRead);
+      return transaction;
+    } catch (RuntimeException e) {
+      transaction.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Instant;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest extends SparkFixture {
+  @Test
+  void createsListsAndDropsTables() {
+    runSql(
+        "CREATE TABLE lake.default.t (id BIGINT NOT NULL COMMENT 'key', `a.b` VARCHAR(9), n SMALLINT) PARTITIONED BY (`a.b`) TBLPROPERTIES ('team'='x')",
+        "INSERT INTO t VALUES (1, 'a', 2)");
+    TableDefinition definition = catalog.loadTable("t").getDefinition();
+    assertThat(definition.getSchema())
+        .isEqualTo(Schema.parse("id bigint not null, \"a.b\" string, n int"));
+    assertThat(definition.getProperties()).containsEntry("team", "x");
+    assertThat(queryRows("DESCRIBE t")).contains("id,bigint,key");
+    assertThat(queryRows("SELECT * FROM t WHERE `a.b` = 'a'")).containsExactly("1,a,2");
+    assertThat(queryRows("SHOW TABLES")).containsExactly("default,t,false");
+    assertThatThrownBy(() -> runSql("CREATE TABLE t (id INT)"))
+        .hasMessageContaining("TABLE_OR_VIEW_ALREADY_EXISTS");
+
+    catalog.dropTable("t");
+    assertThatThrownBy(() -> runSql("SELECT * FROM t"))
+        .hasMessageContaining("TABLE_OR_VIEW_NOT_FOUND");
+    runSql("CREATE TABLE t AS SELECT 7 AS other");
+    catalog.dropTable("t");
+    catalog.createTable("t", TableDefinition.parse("third string"));
+    runSql("INSERT INTO t VALUES ('x')");
+    assertThat(queryRows("SELECT third FROM t")).containsExactly("x");
+    runSql("DROP TABLE t", "DROP TABLE IF EXISTS t");
+    assertThat(catalog.listTables()).isEmpty();
+  }
+
+  @Test
+  void rejectsWhatATableCannotRepresent() {
+    assertThatThrownBy(() -> runSql("CREATE TABLE t (id INT) PARTITIONED BY (bucket(4, id))"))
+        .hasMessageContaining("Cannot partition by");
+    assertThatThrownBy(() -> runSql("CREATE TABLE t (v VARIANT)"))
+        .hasMessageContaining("does not support the type VARIANT");
+    assertThatThrownBy(() -> runSql("CREATE TABLE t (s STRING COLLATE UTF8_LCASE)"))
+        .hasMessageContaining("does not support the type");
+    assertThatThrownBy(() -> runSql("CREATE TABLE t (id INT) LOCATION '/elsewhere'"))
+        .hasMessageContaining("LOCATION");
+    assertThatThrownBy(() -> runSql("CREATE TABLE lake.other.t (id INT)"))
+        .hasMessageContaining("SCHEMA_NOT_FOUND");
+    assertThat(catalog.listTables()).isEmpty();
+  }
+
+  @Test
+  void failedCreateOrReplaceChangesNothing() {
+    String failingQuery = "SELECT id + CAST(raise_error('injected') AS BIGINT) AS id FROM range(3)";
+    assertThatThrownBy(() -> runSql("CREATE TABLE t AS " + failingQuery))
+        .hasStackTraceContaining("injected");
+    assertThat(catalog.listTables()).isEmpty();
+
+    runSql(
+        "CREATE OR REPLACE TABLE t AS SELECT id FROM range(2)",
+        "CREATE OR REPLACE TABLE t AS SELECT id + 10 AS id FROM t");
+    assertThatThrownBy(() -> runSql("REPLACE TABLE t AS " + failingQuery))
+        .hasStackTraceContaining("injected");
+    assertThatThrownBy(() -> runSql("REPLACE TABLE t AS SELECT 'a' AS name"))
+        .hasMessageContaining("alter or drop it first");
+    assertThat(queryRows("SELECT * FROM t")).containsExactlyInAnyOrder("10", "11");
+    runSql("REPLACE TABLE t (id BIGINT)");
+    assertThat(queryRows("SELECT * FROM t")).isEmpty();
+  }
+
+  @Test
+  void readsOldFilesByFieldIdAfterSchemaChanges() {
+    runSql(
+        "CREATE TABLE t (a INT, b STRING, gone INT, d DECIMAL(5, 2), f FLOAT, s ARRAY<STRUCT<x: INT, y: STRING>>)",
+        "INSERT INTO t VALUES (1, 'one', 5, 1.25, 0.5, array(struct(2, 'two')))",
+        "ALTER TABLE t RENAME COLUMN a TO tmp",
+        "ALTER TABLE t RENAME COLUMN b TO a",
+        "ALTER TABLE t RENAME COLUMN tmp TO b",
+        "ALTER TABLE t ALTER COLUMN b TYPE BIGINT",
+        "ALTER TABLE t ALTER COLUMN d TYPE DECIMAL(25, 2)",
+        "ALTER TABLE t ALTER COLUMN f TYPE DOUBLE",
+        "ALTER TABLE t DROP COLUMN gone",
+        "ALTER TABLE t ADD COLUMN gone INT COMMENT 'again'",
+        "ALTER TABLE t RENAME COLUMN s.element.x TO z",
+        "ALTER TABLE t ADD COLUMN s.element.x INT");
+    assertThat(
+            queryRows(
+                "SELECT b, a, gone, d, f, to_json(s) FROM t WHERE b = 1 AND a = 'one' AND gone IS NULL AND d < 10000000000000"))
+        .containsExactly("1,one,null,1.25,0.5,[{\"z\":2,\"y\":\"two\"}]");
+    assertThat(queryRows("SELECT s[0].x, size(s) FROM t")).containsExactly("null,1");
+    assertThatThrownBy(() -> runSql("ALTER TABLE t ALTER COLUMN b TYPE STRING"))
+        .hasMessageContaining("supported changes");
+  }
+
+  @Test
+  void travelsByVersionAndTime() throws InterruptedException {
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    Snapshot first = catalog.loadTable("t").getSnapshot();
+    while (!Instant.now().isAfter(first.getTimestamp().plusMillis(2))) {
+      Thread.sleep(1);
+    }
+    runSql("ALTER TABLE t ADD COLUMN name STRING", "INSERT INTO t VALUES (2, 'b')");
+    assertThat(queryRows("SELECT * FROM t VERSION AS OF " + first.getVersion()))
+        .containsExactly("1");
+    assertThat(queryRows("SELECT * FROM t TIMESTAMP AS OF '" + first.getTimestamp() + "'"))
+        .containsExactly("1");
+    assertThatThrownBy(() -> runSql("SELECT * FROM t VERSION AS OF 99"))
+        .isInstanceOf(VersionUnavailableException.class);
+  }
+
+  @Test
+  void oneQuerySeesOneVersion() {
+    runSql("CREATE TABLE t AS SELECT id FROM range(1)");
+    Dataset<Row> before = spark.table("t");
+    runSql("INSERT INTO t VALUES (1)");
+    registerHook(runConcurrently("INSERT INTO t VALUES (2)"));
+    assertThat(formatRows(before.union(spark.table("t")).selectExpr("run_hook(id)")))
+        .containsExactlyInAnyOrder("0", "1", "0", "1");
+    assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("3");
+  }
+}

@@ -1,0 +1,120 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProcedureTest extends SparkFixture {
+  private static final String MERGE =
+      "CALL lake.system.merge(table => 't', source => 'changes', key => '%s', writer_id => 'nightly', batch_number => 1)";
+
+  @BeforeEach
+  void createTable() {
+    runSql(
+        "CREATE TABLE t (id BIGINT, p STRING, v STRING) PARTITIONED BY (p)",
+        "INSERT INTO t VALUES (1, 'a', 'old'), (2, 'a', 'old'), (3, 'b', 'old'), (NULL, 'b', 'old'), (50, 'c', 'old')");
+  }
+
+  private void assertRows(String... expected) {
+    assertThat(queryRows("SELECT * FROM t")).containsExactlyInAnyOrder(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10MB", "-1"})
+  void upsertsOnceByKey(String broadcastThreshold) {
+    runSql(
+        "SET spark.sql.autoBroadcastJoinThreshold=" + broadcastThreshold,
+        "CREATE TEMPORARY VIEW changes AS VALUES ('new', 1, 'b'), ('new', 3, 'b'), ('new', 4, 'a'), ('new', NULL, 'a') AS s(V, id, p)");
+    List<DataFile> untouched =
+        catalog.loadTable("t").getSnapshot().scanFiles(Predicates.equal("p", "c"));
+    assertThat(queryRows(MERGE.formatted("id")).get(0)).startsWith("3,false,");
+    assertThat(queryRows(MERGE.formatted("id"))).containsExactly("3,true,0,0,0");
+    assertRows("1,b,new", "2,a,old", "3,b,new", "4,a,new", "null,a,new", "null,b,old", "50,c,old");
+    assertThat(listFiles("t")).containsAll(untouched);
+  }
+
+  @Test
+  void redoesWhatConcurrentCommitsChanged() {
+    runSql(
+        "CREATE TEMPORARY VIEW unhooked AS SELECT id, IF(id = 3, 'b', 'a') AS p, 'new' AS v FROM range(1, 6)");
+    Runnable append =
+        runConcurrently(
+            "INSERT INTO t VALUES (4, 'a', 'late'), (3, 'b', 'late'), (3, 'c', 'late')");
+    Runnable delete = runConcurrently("DELETE FROM t WHERE id = 1");
+    registerHook(
+        () -> {
+          append.run();
+          delete.run();
+        });
+    runSql("CREATE TEMPORARY VIEW changes AS SELECT run_hook(id) AS id, p, v FROM unhooked");
+    assertThat(queryRows(MERGE.formatted("p, id")).get(0)).startsWith("5,false,").endsWith(",2");
+    assertRows(
+        "1,a,new",
+        "2,a,new",
+        "3,b,new",
+        "3,b,new",
+        "3,c,late",
+        "4,a,new",
+        "5,a,new",
+        "null,b,old",
+        "50,c,old");
+  }
+
+  @Test
+  void rejectsInvalidSources() {
+    Map.of(
+            "SELECT 1 id, 'a' p, string(id) v FROM range(2)", "several rows with key [id] = [1]",
+            "SELECT 1 id, 'a' p", "CANNOT_FIND_DATA",
+            "SELECT * FROM lake.default.t", "reads the current version of the target")
+        .forEach(
+            (query, message) -> {
+              runSql("CREATE OR REPLACE TEMPORARY VIEW changes AS " + query);
+              assertThatThrownBy(() -> runSql(MERGE.formatted("id")))
+                  .hasStackTraceContaining(message);
+            });
+    assertThat(getVersion("t")).isEqualTo(2);
+  }
+
+  @Test
+  void compactsAndSortsSelectedPartitions() {
+    runSql("INSERT INTO t VALUES (0, 'a', 'more'), (4, 'b', 'more')");
+    assertThat(
+            queryRows("CALL lake.system.compact('t', condition => \"p = 'a'\", sort_by => 'id')"))
+        .containsExactly("4,1,2,0");
+    assertThat(queryRows("SELECT id FROM t WHERE p = 'a'")).containsExactly("0", "1", "2");
+    assertThat(queryRows("CALL lake.system.compact('t')")).containsExactly("5,1,2,0");
+    assertRows("0,a,more", "1,a,old", "2,a,old", "3,b,old", "4,b,more", "null,b,old", "50,c,old");
+  }
+
+  @Test
+  void importsHivePartitionedFilesInPlace() {
+    String location = directory.resolve("existing files").toString();
+    spark
+        .sql(
+            "SELECT id, timestamp_seconds(id) AS seen, array(named_struct('x', id)) AS nested, IF(id = 0, NULL, 'a/b ' || id % 2) AS p FROM range(4)")
+        .write()
+        .partitionBy("p")
+        .parquet(location);
+    String call =
+        "CALL lake.system.import('imported', '%s', writer_id => 'import', batch_number => 0)"
+            .formatted(location);
+    assertThat(queryRows(call).get(0)).startsWith("2,false,");
+    assertThat(queryRows(call).get(0)).startsWith("2,true,");
+    runSql(
+        "ALTER TABLE imported RENAME COLUMN nested.element.x TO y",
+        "ALTER TABLE imported RENAME COLUMN id TO key",
+        "ALTER TABLE imported ADD COLUMN id INT",
+        "UPDATE imported SET id = 9 WHERE key = 2");
+    assertThat(queryRows("SELECT key, unix_seconds(seen), nested[0].y, p, id FROM imported"))
+        .containsExactlyInAnyOrder(
+            "0,0,0,null,null", "1,1,1,a/b 1,null", "2,2,2,a/b 0,9", "3,3,3,a/b 1,null");
+  }
+}
