@@ -1,0 +1,158 @@
+package io.tablelog.flink;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
+import java.lang.reflect.Array;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a row against the table's schema, before any part of it is written. In the result, structs
+ * and lists are arrays, a map is an array of key and value pairs, dates and timestamps are counts
+ * of days and microseconds, and decimals are unscaled.
+ */
+final class RowConverter {
+  private final List<Field> columns;
+  private final int[] partitionIndexes;
+
+  RowConverter(TableDefinition definition) {
+    columns = definition.getSchema().getFields();
+    partitionIndexes =
+        definition.getPartitionFields().stream().mapToInt(columns::indexOf).toArray();
+  }
+
+  /**
+   * Converts {@code row} by name if its fields have names, and otherwise by position.
+   *
+   * @throws IllegalArgumentException if the table cannot hold the row exactly
+   */
+  @Nullable Object[] convertRow(Row row) {
+    checkArgument(
+        row.getKind() == RowKind.INSERT,
+        "The Tablelog sink only appends, but received a row of kind %s",
+        row.getKind());
+    return convertStruct(columns, row);
+  }
+
+  /** Returns the partition of a converted row. */
+  Partition getPartition(@Nullable Object[] values) {
+    Partition partition = Partition.EMPTY;
+    for (int index : partitionIndexes) {
+      Field column = columns.get(index);
+      Object value = values[index];
+      partition =
+          partition.append(
+              column.id(),
+              value == null
+                  ? null
+                  : value instanceof BigInteger unscaled
+                      ? Value.ofBigInteger(unscaled)
+                      : Value.of(column.type(), value));
+    }
+    return partition;
+  }
+
+  private static @Nullable Object[] convertStruct(List<Field> fields, Row row) {
+    @Nullable Object[] values = new Object[fields.size()];
+    Set<String> names = row.getFieldNames(true);
+    // Types.ROW names the fields of positional rows f0, f1 and so on.
+    if (names == null || (names.contains("f0") && Field.findByName(fields, "f0").isEmpty())) {
+      checkArgument(
+          row.getArity() == values.length,
+          "A row has %s fields; expected %s",
+          row.getArity(),
+          fields);
+      Arrays.setAll(values, row::getField);
+    } else {
+      int index = -1;
+      for (String name : names) {
+        index = findIndex(fields, name, index + 1);
+        values[index] = row.getField(name);
+      }
+    }
+    for (int index = 0; index < values.length; index++) {
+      values[index] = convertValue(fields.get(index), values[index]);
+    }
+    return values;
+  }
+
+  /** Searches from {@code firstIndex}, which succeeds at once when a row has the table's order. */
+  private static int findIndex(List<Field> fields, String name, int firstIndex) {
+    for (int step = 0; step < fields.size(); step++) {
+      int index = (firstIndex + step) % fields.size();
+      if (fields.get(index).name().equalsIgnoreCase(name)) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException(
+        "A row has the unknown field '%s'; expected %s".formatted(name, fields));
+  }
+
+  private static @Nullable Object convertValue(Field field, @Nullable Object value) {
+    Type type = field.type();
+    if (value == null) {
+      checkArgument(field.nullable(), "Field '%s' cannot be null", field);
+      return null;
+    } else if (type instanceof StructType struct && value instanceof Row row) {
+      return convertStruct(struct.fields(), row);
+    } else if (type instanceof ListType list && value instanceof Collection<?> elements) {
+      return elements.stream().map(element -> convertValue(list.element(), element)).toArray();
+    } else if (type instanceof ListType list && value.getClass().isArray()) {
+      return IntStream.range(0, Array.getLength(value))
+          .mapToObj(index -> convertValue(list.element(), Array.get(value, index)))
+          .toArray();
+    } else if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
+      return entries.entrySet().stream()
+          .map(
+              entry ->
+                  new Object[] {
+                    convertValue(map.key(), entry.getKey()),
+                    convertValue(map.value(), entry.getValue())
+                  })
+          .toArray();
+    }
+    try {
+      checkArgument(
+          !type.isNested(), "it is not a Row, Collection, array or Map as the type requires");
+      return convertScalar(type, value);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "Field '%s' cannot hold a value of %s: %s"
+              .formatted(field, value.getClass(), e.getMessage()),
+          e);
+    }
+  }
+
+  private static Object convertScalar(Type type, Object value) {
+    if (!(type instanceof PrimitiveType primitive)) {
+      return Value.of(type, value).toBigInteger();
+    }
+    return switch (primitive) {
+      case INT -> value instanceof Integer ? value : Value.of(type, value).toObject(type);
+      case BIGINT -> value instanceof Long ? value : Value.of(type, value).toObject(type);
+      case FLOAT -> value instanceof Float ? value : Value.of(type, value).toObject(type);
+      case DOUBLE -> value instanceof Double ? value : Value.of(type, value).toObject(type);
+      case STRING -> value instanceof String ? value : Value.of(type, value).toObject(type);
+      case BOOLEAN, BINARY -> Value.of(type, value).toObject(type);
+      case DATE -> Math.toIntExact(Value.of(type, value).toLong());
+      case TIMESTAMP, TIMESTAMP_NTZ -> Value.of(type, value).toLong();
+    };
+  }
+}

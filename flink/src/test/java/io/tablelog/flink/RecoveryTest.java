@@ -1,0 +1,249 @@
+package io.tablelog.flink;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.client.LeaseInfo;
+import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.MapFunction;
+import org.apache.flink.api.common.state.CheckpointListener;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.connector.datagen.source.DataGeneratorSource;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.types.Row;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends FlinkFixture {
+  private static final int ROW_COUNT = 600;
+  private static final AtomicInteger REMAINING_FAILURES = new AtomicInteger();
+
+  private Table table;
+
+  @BeforeEach
+  void createTable() {
+    table = catalog.createTable("t", TableDefinition.parse("id bigint not null, p int", "p"));
+    REMAINING_FAILURES.set(0);
+  }
+
+  /**
+   * Fails after rows have been written, and while the committer learns of a completed checkpoint.
+   */
+  private static final class FailingMap implements MapFunction<Long, Row>, CheckpointListener {
+    private static final long serialVersionUID = 1;
+    private int rowCount;
+
+    @Override
+    public Row map(Long id) {
+      if (++rowCount == 30) {
+        failIfRemaining(0);
+      }
+      return Row.of(id, (int) (id % 3));
+    }
+
+    @Override
+    public void notifyCheckpointComplete(long checkpointId) {
+      if (rowCount > 0) {
+        failIfRemaining(1);
+      }
+    }
+
+    private static void failIfRemaining(int parity) {
+      int remaining = REMAINING_FAILURES.get();
+      checkState(
+          remaining == 0
+              || remaining % 2 != parity
+              || !REMAINING_FAILURES.compareAndSet(remaining, remaining - 1),
+          "injected");
+    }
+  }
+
+  private TablelogSink.Builder createSink() {
+    return TablelogSink.builder(getWarehouse(), "t");
+  }
+
+  /**
+   * Starts a job. Its source emits a fixed number of rows for each checkpoint, so tests need no
+   * timing.
+   */
+  private JobClient startJob(
+      TablelogSink.Builder sink, int parallelism, long rowCount, Map<String, String> settings)
+      throws Exception {
+    Configuration configuration = createConfiguration();
+    configuration.setString("execution.checkpointing.interval", "50ms");
+    configuration.setString("restart-strategy.type", "fixed-delay");
+    configuration.setString("restart-strategy.fixed-delay.attempts", "20");
+    configuration.setString("restart-strategy.fixed-delay.delay", "10ms");
+    settings.forEach(configuration::setString);
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(parallelism, configuration);
+    RateLimiterStrategy<?> limiter =
+        settings.containsKey("execution.runtime-mode")
+            ? RateLimiterStrategy.noOp()
+            : RateLimiterStrategy.perCheckpoint(60);
+    environment
+        .fromSource(
+            new DataGeneratorSource<>(
+                id -> id, rowCount, (RateLimiterStrategy) limiter, Types.LONG),
+            WatermarkStrategy.noWatermarks(),
+            "ids")
+        .uid("ids")
+        .setParallelism(1)
+        .map(new FailingMap())
+        .returns(Types.ROW(Types.LONG, Types.INT))
+        .sinkTo(sink.build())
+        .uid("sink");
+    return environment.executeAsync();
+  }
+
+  private void waitForVersion(long version) throws InterruptedException {
+    while (table.getSnapshot().getVersion() < version) {
+      Thread.sleep(10);
+    }
+  }
+
+  private String stopJob(JobClient job) throws Exception {
+    return job.stopWithSavepoint(
+            false,
+            directory.resolve("savepoints").toUri().toString(),
+            SavepointFormatType.CANONICAL)
+        .get();
+  }
+
+  private static Map<String, String> restoreFrom(String savepoint) {
+    return Map.of("execution.state-recovery.path", savepoint);
+  }
+
+  /** Asserts that the table has each id below its row count once, and returns that count. */
+  private long assertConsecutiveIds() throws Exception {
+    long rowCount = table.getSnapshot().getRowCount();
+    assertThat(queryTable("t", "id"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, rowCount).mapToObj(Long::toString).toList());
+    return rowCount;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesEachRowOnceThroughFailures(boolean unaligned) throws Exception {
+    REMAINING_FAILURES.set(6);
+    startJob(
+            createSink(),
+            2,
+            ROW_COUNT,
+            Map.of("execution.checkpointing.unaligned.enabled", "" + unaligned))
+        .getJobExecutionResult()
+        .get();
+    assertThat(REMAINING_FAILURES).hasValue(0);
+    assertThat(assertConsecutiveIds()).isEqualTo(ROW_COUNT);
+    long version = table.getSnapshot().getVersion();
+    assertThat(table.readHistory(1, version))
+        .extracting(entry -> entry.batch().batchNumber())
+        .containsExactlyElementsOf(LongStream.range(0, version - 1).boxed().toList());
+    // One commit holds the files of both writers, in all three partitions.
+    assertThat(table.readHistory(1, version)).anyMatch(entry -> entry.added().fileCount() == 6);
+  }
+
+  @Test
+  void rescalesThroughSavepointsAndRejectsAnOutdatedOne() throws Exception {
+    List<String> savepoints = new ArrayList<>();
+    for (int parallelism : new int[] {2, 3, 1}) {
+      long version = table.getSnapshot().getVersion();
+      JobClient job =
+          startJob(
+              createSink(),
+              parallelism,
+              Long.MAX_VALUE / 2,
+              savepoints.isEmpty() ? Map.of() : restoreFrom(Iterables.getLast(savepoints)));
+      waitForVersion(version + 2);
+      savepoints.add(stopJob(job));
+    }
+    long rowCount = assertConsecutiveIds();
+
+    JobClient outdated =
+        startJob(createSink(), 2, Long.MAX_VALUE / 2, restoreFrom(savepoints.get(0)));
+    assertThatThrownBy(() -> outdated.getJobExecutionResult().get())
+        .hasStackTraceContaining("newer batches of this writer");
+    assertThat(assertConsecutiveIds()).isEqualTo(rowCount);
+  }
+
+  @Test
+  void commitsOnceInBatchModeAndRejectsARerunOfANamedWriter() throws Exception {
+    Map<String, String> batchMode = Map.of("execution.runtime-mode", "BATCH");
+    startJob(createSink().setWriterId("load"), 2, ROW_COUNT, batchMode)
+        .getJobExecutionResult()
+        .get();
+    JobClient rerun = startJob(createSink().setWriterId("load"), 2, ROW_COUNT, batchMode);
+    assertThatThrownBy(() -> rerun.getJobExecutionResult().get())
+        .hasStackTraceContaining("newer batches of this writer");
+    assertThat(assertConsecutiveIds()).isEqualTo(ROW_COUNT);
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(2);
+  }
+
+  /**
+   * A savepoint of a running job commits nothing, so its files are pending while the job is down.
+   */
+  private String cancelWithPendingFiles() throws Exception {
+    JobClient job =
+        startJob(
+            createSink(),
+            2,
+            Long.MAX_VALUE / 2,
+            Map.of(
+                "execution.checkpointing.interval",
+                "1h",
+                "execution.checkpointing.min-pause",
+                "1h"));
+    while (table.getLeases().size() < 2) {
+      Thread.sleep(10);
+    }
+    String savepoint =
+        job.triggerSavepoint(
+                directory.resolve("savepoints").toUri().toString(), SavepointFormatType.CANONICAL)
+            .get();
+    CompletableFuture<?> result = job.getJobExecutionResult();
+    job.cancel().get();
+    assertThatThrownBy(result::get).hasStackTraceContaining("cancelled");
+    assertThat(table.getSnapshot().getRowCount()).isZero();
+    return savepoint;
+  }
+
+  @Test
+  void commitsPendingFilesAfterDowntimeAndCleanup() throws Exception {
+    String savepoint = cancelWithPendingFiles();
+    assertThat(table.getLeases()).extracting(LeaseInfo::timeout).containsOnly(Duration.ofDays(7));
+    table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true));
+    JobClient job = startJob(createSink(), 1, Long.MAX_VALUE / 2, restoreFrom(savepoint));
+    waitForVersion(3);
+    stopJob(job);
+    assertThat(assertConsecutiveIds()).isPositive();
+  }
+
+  @Test
+  void failsWhenTheLeaseOfPendingFilesHasClosed() throws Exception {
+    String savepoint = cancelWithPendingFiles();
+    table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
+    JobClient job = startJob(createSink(), 2, Long.MAX_VALUE / 2, restoreFrom(savepoint));
+    assertThatThrownBy(() -> job.getJobExecutionResult().get())
+        .hasStackTraceContaining("lease of its files closed");
+    assertThat(table.getSnapshot().getRowCount()).isZero();
+  }
+}

@@ -1,0 +1,117 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.TableDefinition;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.Test;
+
+class RowFormatTest extends FlinkFixture {
+  private static final TableDefinition ALL_TYPES =
+      TableDefinition.parse(
+          "flag boolean, i int, f float, d double, s string, bytes binary, day date, ts timestamp, ntz timestamp_ntz, small decimal(5, 2), large decimal(30, 3),"
+              + " nested struct<ids list<bigint>, counts map<string, int>>",
+          "flag",
+          "i",
+          "s",
+          "bytes",
+          "day",
+          "ts",
+          "ntz",
+          "small",
+          "large");
+
+  @Test
+  void writesEveryTypeAndItsPartitionValue() throws Exception {
+    Table table = catalog.createTable("t", ALL_TYPES);
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("nested", Row.of(new long[] {1, 2}, Map.of("k", 3)));
+    values.putAll(
+        Map.of(
+            "FLAG",
+            true,
+            "i",
+            -1,
+            "f",
+            0.5f,
+            "d",
+            1.5,
+            "s",
+            "é",
+            "bytes",
+            new byte[] {65},
+            "day",
+            LocalDate.parse("1500-01-02")));
+    values.putAll(
+        Map.of(
+            "ts",
+            Instant.parse("1969-12-31T23:59:59.000001Z"),
+            "ntz",
+            LocalDateTime.parse("2020-01-01T00:00:01"),
+            "small",
+            new BigDecimal("-1.25"),
+            "large",
+            new BigDecimal("-1e20")));
+    Row full = Row.withNames();
+    values.forEach(full::setField);
+    Row sparse = Row.withNames();
+    sparse.setField("nested", Row.of(Arrays.asList(null, 4), Map.of()));
+
+    TableConnection connection = new TableConnection(getWarehouse(), "t", List.of(), Map.of());
+    try (TablelogSinkWriter writer =
+        new TablelogSinkWriter(
+            connection, table.getSnapshot().getIncarnation(), ALL_TYPES, Duration.ofHours(1))) {
+      writer.write(full, null);
+      writer.write(sparse, null);
+      table.commitFiles(writer.prepareCommit(), BatchId.of("test", 0));
+    }
+
+    assertThat(
+            queryTable(
+                "t",
+                "concat_ws('|', flag, i, f, d, s, bytes, day, epoch_us(ts), ntz, small, large, nested)"))
+        .containsExactlyInAnyOrder(
+            "true|-1|0.5|1.5|é|A|1500-01-02|-999999|2020-01-01 00:00:01|-1.25|-100000000000000000000.000|{'ids': [1, 2], 'counts': {k=3}}",
+            "{'ids': [NULL, 4], 'counts': {}}");
+    values.remove("nested");
+    values.forEach(
+        (column, value) ->
+            assertThat(table.getSnapshot().scanFiles(Predicates.equal(column, value)))
+                .as(column)
+                .hasSize(1));
+  }
+
+  @Test
+  void rejectsRowsThatTheTableCannotHold() {
+    RowConverter converter =
+        new RowConverter(TableDefinition.parse("id int not null, price decimal(4, 2)"));
+    Row unknownField = Row.withNames();
+    unknownField.setField("other", 1);
+    Map.of(
+            "cannot be null", Row.of(null, null),
+            "has 1 fields", Row.of(1),
+            "'id int not null' cannot hold", Row.of(1L << 40, null),
+            "'price decimal(4, 2)' cannot hold", Row.of(1, new BigDecimal("1.234")),
+            "only appends", Row.ofKind(RowKind.DELETE, 1, null),
+            "unknown field 'other'", unknownField)
+        .forEach(
+            (message, row) ->
+                assertThatThrownBy(() -> converter.convertRow(row))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining(message));
+  }
+}
