@@ -88,7 +88,7 @@ final class PendingCommit {
   CompletableFuture<FileSet> stageFiles(List<DataFile> files) {
     return files.isEmpty()
         ? completedFuture(FileSet.getDefaultInstance())
-        : FileSets.stage(files, new PartWriter(session.getParts(), lease.allocateUpload()));
+        : FileSets.stage(files, new PartWriter(session.getParts(), lease::allocateUpload));
   }
 
   /** Commits the files in the request that {@code template} starts. */
