@@ -25,13 +25,18 @@ final class FileSelector {
   private final boolean readsStatistics;
   private final @Nullable BoundsQuery boundsQuery;
 
-  FileSelector(BoundPredicate predicate, List<Integer> partitionFieldIds, PartStore store) {
+  /** {@code mayIndexBounds} is false when bounds indexes would be evicted before their next use. */
+  FileSelector(
+      BoundPredicate predicate,
+      List<Integer> partitionFieldIds,
+      boolean mayIndexBounds,
+      PartStore store) {
     this.predicate = predicate;
     this.store = store;
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
     fieldIds.removeAll(partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
-    boundsQuery = BoundsQuery.chooseQuery(predicate, fieldIds);
+    boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
   }
 
   /** Returns the added and the removed files of {@code source} in {@code ranges} that may match. */

@@ -43,8 +43,8 @@ final class IndexWriter {
   /** Writes all live files as one sorted run that reuses no part. */
   CompletableFuture<FileIndexManifest> rewriteAll() {
     long byteCount =
-        MergeJob.sumByteCounts(sources.listStoredParts())
-            + MergeJob.sumByteCounts(sources.tail().getSegments());
+        Source.sumByteCounts(sources.listStoredParts())
+            + Source.sumByteCounts(sources.tail().getSegments());
     int tier = MergePlanner.computeTier(byteCount, store);
     return Futures.loop(() -> rewriteNextPage(tier)).thenApply(unused -> buildManifest(0));
   }

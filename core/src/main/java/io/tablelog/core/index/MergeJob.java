@@ -20,10 +20,6 @@ import java.util.concurrent.CompletableFuture;
 record MergeJob(List<? extends Source> inputs, KeyRange range, int tier) {
   private record Run(List<FilePart> parts, int tier) {}
 
-  static long sumByteCounts(List<? extends Source> sources) {
-    return sources.stream().mapToLong(Source::getByteCount).sum();
-  }
-
   /** Stores consecutive {@code parts} in the tier that suits their size. */
   static CompletableFuture<List<PartReference>> writeRun(
       List<FilePart> parts, int minimumTier, PartWriter writer) {

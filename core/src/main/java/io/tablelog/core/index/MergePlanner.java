@@ -1,6 +1,6 @@
 package io.tablelog.core.index;
 
-import static io.tablelog.core.index.MergeJob.sumByteCounts;
+import static io.tablelog.core.index.Source.sumByteCounts;
 
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;

@@ -46,12 +46,13 @@ final class PageScan {
     this.predicate = predicate;
     this.maxByteCount = maxByteCount;
     position = start;
-    selector = new FileSelector(predicate, sources.partitionFieldIds(), store);
     ranges =
         clipRanges(
             PartitionRanges.computeRanges(predicate, sources.partitionFieldIds()),
             new KeyRange(start, KeyRange.ALL.end()));
     pendingParts = sources.findOverlapping(ranges);
+    boolean fitsInCache = Source.sumByteCounts(pendingParts) < store.getCache().getMaxByteCount();
+    selector = new FileSelector(predicate, sources.partitionFieldIds(), fitsInCache, store);
   }
 
   CompletableFuture<FilePage> readPage() {

@@ -43,7 +43,7 @@ final class RemovalDensity {
         last++;
       }
       KeyRange wider = new KeyRange(windows.get(first).start(), windows.get(last).end());
-      if (MergeJob.sumByteCounts(parts.findOverlapping(List.of(wider))) > maxByteCount) {
+      if (Source.sumByteCounts(parts.findOverlapping(List.of(wider))) > maxByteCount) {
         return range;
       }
       range = wider;

@@ -1,10 +1,19 @@
 package io.tablelog.core.index;
 
 import io.tablelog.core.part.PartStore;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One term of the index's sum: a stored part, or a segment of the log tail. */
 sealed interface Source permits StoredPart, TailSegment {
+  static long sumByteCounts(List<? extends Source> sources) {
+    long byteCount = 0;
+    for (Source source : sources) {
+      byteCount += source.getByteCount();
+    }
+    return byteCount;
+  }
+
   CompletableFuture<FilePart> loadFiles(PartStore store);
 
   /** Returns the uncompressed size, or an upper bound of it. */

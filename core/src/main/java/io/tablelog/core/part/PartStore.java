@@ -6,9 +6,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.storage.StoredObject;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,6 +26,7 @@ public final class PartStore {
    */
   public record Variant<T extends Cacheable>(String name, Class<T> type) {}
 
+  private static final int MAX_BYTE_COUNT = 1 << 30;
   private static final int MAX_INLINE_CHECKSUM_BYTE_COUNT = 256 << 10;
 
   private final ObjectStore objectStore;
@@ -57,11 +56,11 @@ public final class PartStore {
 
   /** Reads a part from storage, bypassing the cache. */
   public CompletableFuture<byte[]> read(PartReference part) {
-    CompletableFuture<Optional<StoredObject>> response = objectStore.get(part.getKey());
+    CompletableFuture<byte[]> response = download(part);
     return part.getByteCount() <= MAX_INLINE_CHECKSUM_BYTE_COUNT
-        ? response.thenApply(object -> verifyPart(part, object))
+        ? response.thenApply(bytes -> verifyPart(part, bytes))
         : response.thenApplyAsync(
-            object -> verifyPart(part, object), scheduler.getBackgroundExecutor());
+            bytes -> verifyPart(part, bytes), scheduler.getBackgroundExecutor());
   }
 
   /**
@@ -98,10 +97,9 @@ public final class PartStore {
                 Math.max(part.getByteCount(), 0),
                 scheduler,
                 () ->
-                    objectStore
-                        .get(part.getKey())
+                    download(part)
                         .thenApplyAsync(
-                            object -> decodePart(part, verifyPart(part, object), decoder),
+                            bytes -> decodePart(part, verifyPart(part, bytes), decoder),
                             scheduler.getBackgroundExecutor())));
   }
 
@@ -145,13 +143,16 @@ public final class PartStore {
     return new PartCache.Key(tableLocation, part.getKey(), part.getChecksum(), variant.name());
   }
 
-  private static byte[] verifyPart(PartReference part, Optional<StoredObject> object) {
-    byte[] bytes =
-        object.orElseThrow(() -> new DamagedPartException(part.getKey(), "it is absent")).bytes();
-    if (bytes.length != part.getByteCount()) {
-      throw new DamagedPartException(
-          part.getKey(), "byteCount=%s, expected %s".formatted(bytes.length, part.getByteCount()));
-    }
+  /** A range request tells the store the size, so that it does not hedge a long transfer. */
+  private CompletableFuture<byte[]> download(PartReference part) {
+    long byteCount = part.getByteCount();
+    return byteCount > 0 && byteCount <= MAX_BYTE_COUNT
+        ? readRange(part.getKey(), 0, (int) byteCount)
+        : CompletableFuture.failedFuture(
+            new DamagedPartException(part.getKey(), "its reference has byteCount=" + byteCount));
+  }
+
+  private static byte[] verifyPart(PartReference part, byte[] bytes) {
     if (computeChecksum(bytes, 0, bytes.length) != part.getChecksum()) {
       throw new DamagedPartException(part.getKey(), "its checksum differs from the reference's");
     }

@@ -87,7 +87,7 @@ public final class FileIndexBenchmark {
         manifest.getSerializedSize() / 1000,
         manifest.getPartsCount(),
         parts.getDepth(),
-        MergeJob.sumByteCounts(parts.getParts()) / 1_000_000);
+        Source.sumByteCounts(parts.getParts()) / 1_000_000);
   }
 
   /** Spreads every commit over all partitions, which is the worst case for merging. */

@@ -129,7 +129,7 @@ class FileIndexTest {
       commitAndCheckpoint(added, List.copyOf(removed));
       removed.clear();
       live.addAll(added);
-      assertThat(MergeJob.sumByteCounts(createPartSet().getParts()))
+      assertThat(Source.sumByteCounts(createPartSet().getParts()))
           .isLessThan(liveByteCount * 7 / 5);
     }
     assertThat(fixture.store.getCache().getByteCount()).isLessThan(3 * liveByteCount);

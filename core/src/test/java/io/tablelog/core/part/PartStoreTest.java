@@ -45,7 +45,7 @@ class PartStoreTest {
     objects.put(part.getKey(), new byte[] {1, 2, 4}).join();
     assertDamaged(store.read(part), "checksum");
     objects.put(part.getKey(), new byte[] {1, 2}).join();
-    assertDamaged(store.load(part, CONTENT, Content::new), "byteCount=2");
+    assertDamaged(store.load(part, CONTENT, Content::new), "ends before");
     assertDamaged(store.readRange(part.getKey(), 1, 2), "ends before");
     objects.delete(List.of(part.getKey())).join();
     assertDamaged(store.read(part), "absent");
