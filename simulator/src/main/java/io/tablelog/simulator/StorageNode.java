@@ -2,6 +2,7 @@ package io.tablelog.simulator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -36,8 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,16 +67,15 @@ public final class StorageNode implements AutoCloseable {
   private final S3Endpoint s3Endpoint;
   private final AdminEndpoint adminEndpoint;
 
-  private record Client(Function<Request, CompletableFuture<Reply>> sender, IntSupplier load)
-      implements ReplicaClient {
+  private record LocalClient(Replica replica) implements ReplicaClient {
     @Override
     public CompletableFuture<Reply> sendRequest(Request request) {
-      return sender.apply(request);
+      return replica.handleRequest(request);
     }
 
     @Override
     public int getLoad() {
-      return load.getAsInt();
+      return 0;
     }
   }
 
@@ -127,14 +126,14 @@ public final class StorageNode implements AutoCloseable {
 
   private ReplicaClient createClient(int nodeIndex) {
     if (nodeIndex == settings.nodeIndex() && replica != null) {
-      return new Client(replica::handleRequest, () -> 0);
+      return new LocalClient(replica);
     }
-    PeerClient peer =
-        new PeerClient(
-            settings.endpoints().get(nodeIndex),
-            eventLoops.next(),
-            () -> injector.isPartitioned(settings.nodeIndex(), nodeIndex));
-    return new Client(peer::sendRequest, () -> 1 + peer.getPendingCallCount());
+    URI endpoint = settings.endpoints().get(nodeIndex);
+    BooleanSupplier isPartitioned = () -> injector.isPartitioned(settings.nodeIndex(), nodeIndex);
+    EventLoop eventLoop = eventLoops.next();
+    return new PeerConnections(
+        new PeerClient(endpoint, eventLoop, isPartitioned),
+        new PeerClient(endpoint, eventLoop, isPartitioned));
   }
 
   private void bindPort() throws IOException {
@@ -143,6 +142,10 @@ public final class StorageNode implements AutoCloseable {
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            // Few reads per turn keep one upload from delaying the other connections of its thread.
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(2))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

@@ -1,14 +1,15 @@
 package io.tablelog.simulator;
 
+import io.tablelog.simulator.admin.NodeStatus;
 import io.tablelog.simulator.fault.LatencyProfile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,7 +27,11 @@ public final class StorageNodeCommand implements Callable<Integer> {
   /** Keeps an idle node small. The heap grows on demand, and is mostly bodies in transit. */
   private static final List<String> JVM_OPTIONS =
       List.of(
+          // The trim option returns the memory of a burst; it needs Linux and JDK 17.0.9 or later.
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:TrimNativeHeapInterval=10000",
           "-XX:+UseSerialGC",
+          "-XX:-ShrinkHeapInSteps",
           "-Xms24m",
           "-Xmn16m",
           "-Xmx1g",
@@ -34,6 +39,9 @@ public final class StorageNodeCommand implements Callable<Integer> {
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
+
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final long IDLE_HEAP_BYTES = 40L << 20;
 
   @Spec private CommandSpec spec;
 
@@ -97,11 +105,29 @@ public final class StorageNodeCommand implements Callable<Integer> {
       spec.commandLine()
           .getErr()
           .println("Storage node " + nodeIndex + " listens on " + node.getEndpoint());
-      new CountDownLatch(1).await();
+      releaseMemoryWhenIdle(node);
       return CommandLine.ExitCode.OK;
     } catch (IOException e) {
       spec.commandLine().getErr().println(e.getMessage());
       return CommandLine.ExitCode.SOFTWARE;
+    }
+  }
+
+  /** Runs until interrupted. The serial collector shrinks its heap only in a full collection. */
+  private static void releaseMemoryWhenIdle(StorageNode node) throws InterruptedException {
+    long previousCount = 0;
+    long collectedCount = 0;
+    while (!Thread.currentThread().isInterrupted()) {
+      Thread.sleep(IDLE_CHECK_INTERVAL.toMillis());
+      NodeStatus status = node.getStatus();
+      long activityCount = status.countRequests() + status.syncCount();
+      if (activityCount == previousCount
+          && activityCount != collectedCount
+          && Runtime.getRuntime().totalMemory() > IDLE_HEAP_BYTES) {
+        System.gc();
+        collectedCount = activityCount;
+      }
+      previousCount = activityCount;
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * number of objects to preload.
  */
 public final class ClusterBenchmark {
+  private static final long IDLE_MILLIS = 20_000;
   private static final String CONTENT = "x".repeat(2048);
 
   private final ProcessCluster cluster;
@@ -69,7 +70,8 @@ public final class ClusterBenchmark {
       measureLoad("s3-express, one replica paused", cluster.getEndpoints().subList(1, 3));
       cluster.signalNode(0, "CONT");
     }
-    System.out.printf("after load: largest RSS %d MiB%n", getMaxResidentMebibytes());
+    Thread.sleep(IDLE_MILLIS);
+    System.out.printf("idle after load: largest RSS %d MiB%n", getMaxResidentMebibytes());
   }
 
   private void measurePreload(int objectCount) throws IOException {

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.simulator.fault.Faults;
 import io.tablelog.simulator.fault.LatencyProfile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,6 +121,22 @@ class RecoveryTest {
 
     assertThat(getClient(2).listAllPages("prefix=")).containsExactly("empty", "large");
     assertThat(getClient(2).getObject("large").body()).isEqualTo(LARGE_CONTENT);
+  }
+
+  @Test
+  void readsDamagedChunksFromAnotherReplica() throws IOException {
+    startCluster(3);
+    cluster.stopNode(2);
+    getClient(0).putBytes("large", LARGE_CONTENT);
+    try (Stream<Path> files = Files.list(cluster.getDataDirectory(0).resolve("chunks"))) {
+      List<Path> chunkFiles = files.toList();
+      assertThat(chunkFiles).isNotEmpty();
+      for (Path file : chunkFiles) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+
+    assertThat(getClient(0).getObject("large").body()).isEqualTo(LARGE_CONTENT);
   }
 
   @Test

@@ -50,7 +50,7 @@ class S3ProtocolTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 262_144, 262_145, 524_288, 5_000_001})
+  @ValueSource(ints = {0, 1, 262_144, 262_145, 524_288, 524_289, 5_000_001})
   void returnsStoredContent(int size) {
     byte[] content = createRandomBytes(size);
     Result put = writer.putBytes("content/" + size, content, "x-amz-meta-owner", "test");

@@ -7,11 +7,11 @@ import java.util.stream.Stream;
 
 /** A byte sequence stored as immutable chunks, which are spread over all replica groups. */
 public record Blob(UUID id, long size) {
-  /** The size of every chunk but the last. Content up to this size is stored inline instead. */
-  static final int CHUNK_BYTES = 256 << 10;
+  /** The size of every chunk but the last. */
+  static final int CHUNK_BYTES = 512 << 10;
 
   static Key getChunkKey(UUID blobId, long chunkIndex) {
-    return Key.encodeText("c/" + blobId + "/" + chunkIndex);
+    return Key.encodeText(Key.CHUNK_PREFIX + blobId + "/" + chunkIndex);
   }
 
   Stream<Key> getChunkKeys() {

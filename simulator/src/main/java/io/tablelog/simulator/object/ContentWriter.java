@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores content as it arrives, in bounded memory. One thread at a time may use it. */
 public final class ContentWriter {
-  private static final int MAX_PENDING_CHUNK_COUNT = 8;
+  private static final int MAX_PENDING_CHUNK_COUNT = 4;
+  private static final int MAX_INLINE_BYTES = 256 << 10;
 
   private final BlobStore blobStore;
   private final InitialWrites chunks;
@@ -64,7 +65,7 @@ public final class ContentWriter {
    */
   public CompletableFuture<StoredObject> finishObject(
       Map<String, String> headers, boolean allowsInline) {
-    if (buffer.size() > 0 && (chunkCount > 0 || !allowsInline)) {
+    if (buffer.size() > (allowsInline && chunkCount == 0 ? MAX_INLINE_BYTES : 0)) {
       flushChunk();
     }
     String etag = HexFormat.of().formatHex(md5.digest());

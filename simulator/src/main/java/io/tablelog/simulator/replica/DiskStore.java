@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -31,7 +32,10 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** Entries and the epoch in RocksDB. Thread-safe; no call may overlap or follow {@link #close}. */
+/**
+ * Entries and the epoch in RocksDB, and chunks beside it. Thread-safe; no call may overlap or
+ * follow {@link #close}.
+ */
 final class DiskStore implements AutoCloseable {
   private static final int BALLOT_BYTES = 3 * Long.BYTES;
   private static final long MEMTABLE_BYTES = 8L << 20;
@@ -44,6 +48,7 @@ final class DiskStore implements AutoCloseable {
   private final ColumnFamilyHandle headers;
   private final ColumnFamilyHandle bodies;
   private final WriteOptions synchronousWrite;
+  private final ChunkFiles chunkFiles;
 
   /** An entry to store, and whether its key may have an older body on disk. */
   record Write(Entry entry, boolean replacesValue) {}
@@ -94,8 +99,9 @@ final class DiskStore implements AutoCloseable {
       bodies = families.get(2);
       synchronousWrite = addResource(new WriteOptions()).setSync(true);
       checkIdentity(identity);
+      chunkFiles = new ChunkFiles(directory);
     } catch (RocksDBException | IOException e) {
-      close();
+      closeDatabase();
       throw new IOException(
           "Cannot open data directory %s: %s".formatted(directory, e.getMessage()), e);
     }
@@ -111,6 +117,8 @@ final class DiskStore implements AutoCloseable {
     return addResource(new ColumnFamilyOptions())
         .setTableFormatConfig(tableConfig)
         .setWriteBufferSize(MEMTABLE_BYTES)
+        .setMaxBytesForLevelBase(4 * MEMTABLE_BYTES)
+        .setTargetFileSizeBase(2 * MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(4);
   }
 
@@ -130,6 +138,11 @@ final class DiskStore implements AutoCloseable {
     }
   }
 
+  /** Stores the bodies of chunks, which must precede {@link #writeBatch} for their entries. */
+  CompletableFuture<Void> writeChunks(List<Entry> entries) {
+    return chunkFiles.writeChunks(entries);
+  }
+
   long readEpoch() {
     try {
       byte[] stored = database.get(EPOCH_KEY);
@@ -144,12 +157,15 @@ final class DiskStore implements AutoCloseable {
       byte[] keyBytes = key.getBytes();
       if (!includesBody) {
         return decodeEntry(key, database.get(headers, keyBytes), null);
+      } else if (key.isChunkKey()) {
+        byte[] stored = database.get(headers, keyBytes);
+        return decodeEntry(key, stored, stored == null ? null : chunkFiles.readChunk(key));
       }
       // One multi-get reads both column families at the same sequence number.
       List<byte[]> values =
           database.multiGetAsList(List.of(headers, bodies), List.of(keyBytes, keyBytes));
       return decodeEntry(key, values.get(0), values.get(1));
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException e) {
       throw wrapFailure(e);
     }
   }
@@ -179,7 +195,11 @@ final class DiskStore implements AutoCloseable {
         Entry entry = write.entry();
         byte[] keyBytes = entry.key().getBytes();
         batch.put(headers, keyBytes, encodeHeader(entry));
-        if (entry.body().length > 0) {
+        if (entry.key().isChunkKey()) {
+          if (!entry.isChunk()) {
+            chunkFiles.deleteChunk(entry.key());
+          }
+        } else if (entry.body().length > 0) {
           batch.put(bodies, keyBytes, entry.body());
         } else if (write.replacesValue()) {
           batch.delete(bodies, keyBytes);
@@ -192,11 +212,10 @@ final class DiskStore implements AutoCloseable {
   }
 
   private static byte[] encodeHeader(Entry entry) {
-    return ByteBuffer.allocate(BALLOT_BYTES + 1 + entry.header().length)
+    return ByteBuffer.allocate(BALLOT_BYTES + entry.header().length)
         .putLong(entry.ballot().epoch())
         .putLong(entry.ballot().counter())
         .putLong(entry.ballot().tieBreaker())
-        .put((byte) (entry.body().length > 0 ? 1 : 0))
         .put(entry.header())
         .array();
   }
@@ -209,17 +228,22 @@ final class DiskStore implements AutoCloseable {
     return new Entry(
         key,
         new Ballot(buffer.getLong(), buffer.getLong(), buffer.getLong()),
-        Arrays.copyOfRange(stored, BALLOT_BYTES + 1, stored.length),
+        Arrays.copyOfRange(stored, BALLOT_BYTES, stored.length),
         body == null ? Entry.NO_BYTES : body);
   }
 
-  private UncheckedIOException wrapFailure(RocksDBException cause) {
+  private UncheckedIOException wrapFailure(Exception cause) {
     return new UncheckedIOException(
         new IOException("I/O error in %s: %s".formatted(directory, cause.getMessage()), cause));
   }
 
   @Override
   public void close() {
+    chunkFiles.close();
+    closeDatabase();
+  }
+
+  private void closeDatabase() {
     while (!resources.isEmpty()) {
       resources.pop().close();
     }

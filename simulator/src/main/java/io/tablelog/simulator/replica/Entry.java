@@ -19,6 +19,10 @@ public record Entry(Key key, Ballot ballot, byte[] header, byte[] body) {
     return new Entry(key, newBallot, header, body);
   }
 
+  boolean isChunk() {
+    return body.length > 0 && key.isChunkKey();
+  }
+
   public int getByteCount() {
     return key.getBytes().length + header.length + body.length;
   }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupCommitWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommitWriter.class);
-  private static final long MAX_QUEUED_BYTES = 48L << 20;
+  private static final long MAX_QUEUED_BYTES = 96L << 20;
 
   private final DiskStore disk;
   private final ExecutorService thread =

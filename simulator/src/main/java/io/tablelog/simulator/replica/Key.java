@@ -14,6 +14,9 @@ public final class Key implements Comparable<Key> {
   /** Sorts after every UTF-8 string, because UTF-8 never contains the byte 0xFF. */
   public static final Key MAX = new Key(new byte[] {(byte) 0xFF});
 
+  /** The keys of immutable chunks start with this; replicas store their bodies as files. */
+  public static final String CHUNK_PREFIX = "c/";
+
   private final byte[] bytes;
 
   /** Takes ownership of {@code bytes}. */
@@ -28,6 +31,12 @@ public final class Key implements Comparable<Key> {
   /** Returns the backing array, which the caller must not modify. */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  public boolean isChunkKey() {
+    return bytes.length > 1
+        && bytes[0] == CHUNK_PREFIX.charAt(0)
+        && bytes[1] == CHUNK_PREFIX.charAt(1);
   }
 
   /** Returns the smallest key that is greater than this one. */

@@ -74,7 +74,9 @@ public final class Replica implements AutoCloseable {
         return prepareKey(prepare);
       } else if (request instanceof Request.Accept accept) {
         checkAvailability(false);
-        return runRequest(accept.entries().size(), () -> acceptEntries(accept));
+        return disk.writeChunks(accept.entries())
+            .thenCompose(
+                unused -> runRequest(accept.entries().size(), () -> acceptEntries(accept)));
       }
       return confirmEpoch(((Request.RaiseEpoch) request).epoch());
     } catch (RuntimeException e) {
@@ -85,7 +87,11 @@ public final class Replica implements AutoCloseable {
   /**
    * Stores entries copied from peers. Only catch-up calls it, with ballots above the stored ones.
    */
-  public synchronized CompletableFuture<Void> installEntries(List<Entry> entries) {
+  public CompletableFuture<Void> installEntries(List<Entry> entries) {
+    return disk.writeChunks(entries).thenCompose(unused -> submitEntries(entries));
+  }
+
+  private synchronized CompletableFuture<Void> submitEntries(List<Entry> entries) {
     return writer.submitWrites(
         epoch, entries.stream().map(entry -> new DiskStore.Write(entry, true)).toList());
   }

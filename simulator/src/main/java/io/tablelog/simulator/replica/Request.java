@@ -4,6 +4,12 @@ import java.util.List;
 
 /** A message to a replica. */
 public sealed interface Request {
+  /** Returns whether the request or its reply carries the body of a chunk. */
+  default boolean transfersChunks() {
+    return (this instanceof Read read && read.keys().get(0).isChunkKey())
+        || (this instanceof Accept accept && accept.entries().get(0).isChunk());
+  }
+
   /**
    * Reads keys. The reply has one entry per key, in order; a truncated reply has only the first
    * ones.

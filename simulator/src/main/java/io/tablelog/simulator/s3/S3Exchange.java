@@ -12,6 +12,7 @@ import io.tablelog.simulator.object.S3Exception;
 import io.tablelog.simulator.replication.Futures;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * latency and the response is held until its end, so replication is within that latency.
  */
 final class S3Exchange implements Exchange {
+  private static final long MAX_READ_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final long arrivalNanos = System.nanoTime();
   private final RequestPlan plan;
   private final RequestBody body;
@@ -41,7 +44,12 @@ final class S3Exchange implements Exchange {
   @Override
   public CompletableFuture<?> receiveContent(ByteBuf content) {
     try {
-      return body.receiveBytes(content);
+      CompletableFuture<?> capacity = body.receiveBytes(content);
+      long uploadedNanos = getUploadedNanos();
+      return uploadedNanos - System.nanoTime() < MAX_READ_AHEAD_NANOS
+          ? capacity
+          : CompletableFuture.allOf(
+              capacity, Futures.waitUntil(eventLoop, uploadedNanos - MAX_READ_AHEAD_NANOS / 2));
     } catch (S3Exception e) {
       bodyFailure = e;
       return completedFuture(null);
@@ -61,8 +69,7 @@ final class S3Exchange implements Exchange {
 
   @Override
   public CompletableFuture<Response> finishRequest() {
-    long uploadedNanos =
-        arrivalNanos + Response.getTransferNanos(body.getSize(), plan.uploadBytesPerSecond());
+    long uploadedNanos = getUploadedNanos();
     long executionNanos = uploadedNanos + plan.latencyNanos() / 3;
     long responseNanos = uploadedNanos + plan.latencyNanos();
     CompletableFuture<Response> response =
@@ -81,6 +88,11 @@ final class S3Exchange implements Exchange {
     return response.thenCombine(
         Futures.waitUntil(eventLoop, responseNanos),
         (result, elapsed) -> result.withRate(plan.downloadBytesPerSecond()));
+  }
+
+  /** Returns when the bytes received so far would have arrived at the planned bandwidth. */
+  private long getUploadedNanos() {
+    return arrivalNanos + Response.getTransferNanos(body.getSize(), plan.uploadBytesPerSecond());
   }
 
   private CompletableFuture<Response> executeAt(long executionNanos) {
