@@ -1,6 +1,6 @@
 /* The actors, and the scenarios that combine them. Each actor has its own, possibly stale, state. */
 
-#define ACTOR_VARIABLES byte seen; byte slot; mtype outcome
+#define ACTOR_VARIABLES byte seen; mtype outcome
 
 inline write_object(index) {
   d_step {

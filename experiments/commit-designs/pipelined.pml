@@ -19,10 +19,14 @@ bit has_tried_reservation;
 byte reservation_sequence;
 byte used_slot_count;
 
+#define OWNS_OBJECT(own_kind) (log_object[seen].attempt == _pid && log_object[seen].kind == own_kind)
+
+/* Each atomic block makes at most one storage request, so no interleaving is lost. */
 inline commit(own_kind, lease, argument) {
   do
-  :: atomic { !has_tried_reservation && !IS_NEXT_RESERVED -> has_tried_reservation = 1 };
-    d_step {
+  :: d_step {
+      !has_tried_reservation && !IS_NEXT_RESERVED ->
+      has_tried_reservation = 1;
       create_object(seen + 1, RESERVE, 0, 0);
       seen++;
       reservation_sequence = (log_object[seen].kind == RESERVE -> seen : 0)
@@ -35,36 +39,41 @@ inline commit(own_kind, lease, argument) {
           && (used_slot_count == 0 || BUG == IGNORES_RECORD_IN_FLIGHT
               || DECIDE(SCRATCH, own_kind, lease, argument) == ACCEPTED)) ->
       used_slot_count++;
-      slot = reservation_sequence + used_slot_count;
+      seen = reservation_sequence + used_slot_count;
+      outcome = ACCEPTED;
       apply_record(state[reservation_sequence], SCRATCH, own_kind, lease, argument)
     };
-    d_step { create_object(slot, own_kind, lease, argument) };
-    /* The version is known only when every earlier slot is filled. */
-    head >= slot;
-    atomic { seen = slot; slot = 0; outcome = ACCEPTED };
-    if
-    :: log_object[seen].attempt == _pid && log_object[seen].kind == own_kind -> break
-    :: else
-    fi
-
-  /* Directly. */
-  :: outcome = DECIDE(state[seen], own_kind, lease, argument);
-    if
-    :: outcome == DUPLICATE -> break
-    :: outcome == REFUSED ->
+    d_step { create_object(seen, own_kind, lease, argument) };
+    atomic {
+      /* The version is known only when every earlier slot is filled. */
+      head >= seen;
       if
-      :: seen == head -> break
-      :: else -> seen++
-      fi
-    :: outcome == ACCEPTED && IS_NEXT_RESERVED && BUG != DIRECT_WRITER_USES_RESERVED_SLOT ->
-      d_step { create_object(seen + 1, EMPTY, 0, 0); seen++ }
-    :: else ->
-      d_step { create_object(seen + 1, own_kind, lease, argument); seen++ };
-      if
-      :: log_object[seen].attempt == _pid && log_object[seen].kind == own_kind -> break
+      :: OWNS_OBJECT(own_kind) -> break
       :: else
       fi
-    fi
+    }
+
+  /* Directly. */
+  :: atomic {
+      outcome = DECIDE(state[seen], own_kind, lease, argument);
+      if
+      :: outcome == DUPLICATE || (outcome == REFUSED && seen == head) -> break
+      :: outcome == REFUSED && seen != head -> seen++
+      :: outcome == ACCEPTED ->
+        d_step {
+          if
+          :: IS_NEXT_RESERVED && BUG != DIRECT_WRITER_USES_RESERVED_SLOT ->
+            create_object(seen + 1, EMPTY, 0, 0)
+          :: else -> create_object(seen + 1, own_kind, lease, argument)
+          fi;
+          seen++
+        };
+        if
+        :: OWNS_OBJECT(own_kind) -> break
+        :: else
+        fi
+      fi
+    }
   od
 }
 
