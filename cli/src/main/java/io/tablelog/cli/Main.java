@@ -3,6 +3,7 @@ package io.tablelog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tablelog.cli.cluster.ClusterCommand;
+import io.tablelog.cli.demo.DemoCommand;
 import io.tablelog.cli.framework.CommandPlugin;
 import io.tablelog.cli.framework.Console;
 import io.tablelog.cli.framework.ErrorReporter;
@@ -18,14 +19,19 @@ import io.tablelog.cli.rows.OverwriteCommand;
 import io.tablelog.cli.rows.QueryCommand;
 import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.table.AlterCommand;
+import io.tablelog.cli.table.ChangesCommand;
+import io.tablelog.cli.table.CheckpointCommand;
+import io.tablelog.cli.table.CleanupCommand;
 import io.tablelog.cli.table.CreateCommand;
 import io.tablelog.cli.table.DescribeCommand;
 import io.tablelog.cli.table.DropCommand;
+import io.tablelog.cli.table.FilesCommand;
 import io.tablelog.cli.table.HistoryCommand;
 import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
+import io.tablelog.cli.table.VerifyCommand;
 import io.tablelog.simulator.StorageNodeCommand;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -72,25 +78,31 @@ import picocli.CommandLine.TypeConversionException;
 public final class Main implements Invocation {
   private static final List<Class<?>> BUILT_IN_COMMANDS =
       List.of(
+          DemoCommand.class,
           CreateCommand.class,
           AppendCommand.class,
           MergeCommand.class,
           DeleteCommand.class,
           OverwriteCommand.class,
-          QueryCommand.class,
-          CompactCommand.class,
           ImportCommand.class,
+          QueryCommand.class,
           TablesCommand.class,
           DescribeCommand.class,
-          AlterCommand.class,
-          DropCommand.class,
+          FilesCommand.class,
           HistoryCommand.class,
+          ChangesCommand.class,
           LogCommand.class,
-          RestoreCommand.class,
           LeasesCommand.class,
-          ClusterCommand.class,
+          AlterCommand.class,
+          RestoreCommand.class,
+          DropCommand.class,
+          CompactCommand.class,
+          CheckpointCommand.class,
+          CleanupCommand.class,
+          VerifyCommand.class,
           ServerCommand.class,
-          StorageNodeCommand.class);
+          StorageNodeCommand.class,
+          ClusterCommand.class);
 
   @Mixin private final GlobalOptions options;
   private final Console console;

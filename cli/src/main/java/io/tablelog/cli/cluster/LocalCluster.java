@@ -187,11 +187,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Lets the nodes outlive this JVM. */
   public void detachNodes() {
-    try {
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    } catch (IllegalStateException ignored) {
-      // The JVM is already exiting, and the hook stops the nodes.
-    }
+    Processes.removeShutdownHook(shutdownHook);
   }
 
   /** Kills all nodes, which loses no acknowledged write. The directory stays. */

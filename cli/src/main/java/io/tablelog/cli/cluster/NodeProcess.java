@@ -79,15 +79,11 @@ final class NodeProcess {
       command.add(0, SETSID.toString());
     }
     ProcessBuilder builder =
-        new ProcessBuilder(command)
+        Processes.createBuilder(command, environment)
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true);
-    builder
-        .environment()
-        .keySet()
-        .removeIf(name -> name.startsWith("AWS_") || name.startsWith("TABLELOG_"));
-    builder.environment().putAll(environment);
+
     Process process = builder.start();
     Path temporaryFile = Files.writeString(nodeDirectory.resolve("pid.tmp"), process.pid() + "\n");
     Files.move(temporaryFile, getPidFile(), StandardCopyOption.ATOMIC_MOVE);

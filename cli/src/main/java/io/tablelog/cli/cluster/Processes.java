@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Starts, signals and waits for child JVMs. */
 public final class Processes {
@@ -29,6 +30,29 @@ public final class Processes {
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
     return command;
+  }
+
+  /**
+   * Returns a builder in which {@code environment} replaces the user's AWS and Tablelog variables.
+   */
+  public static ProcessBuilder createBuilder(
+      List<String> command, Map<String, String> environment) {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.startsWith("AWS_") || name.startsWith("TABLELOG_"));
+    builder.environment().putAll(environment);
+    return builder;
+  }
+
+  /** Removes a hook that stops child processes, unless the JVM is already exiting. */
+  public static void removeShutdownHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException ignored) {
+      // The hook is running, and stops the processes.
+    }
   }
 
   /** Sends {@code signalName}, such as STOP or CONT, for which the JDK has no API. */

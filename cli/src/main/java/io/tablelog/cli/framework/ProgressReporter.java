@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Prints the latest status on stderr at a fixed interval, so that short work prints nothing. */
 public final class ProgressReporter implements AutoCloseable {
@@ -25,6 +26,13 @@ public final class ProgressReporter implements AutoCloseable {
             INTERVAL.toMillis(),
             INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs {@code work} under a constant status. */
+  public static <T> T runWithProgress(Console console, String status, Supplier<T> work) {
+    try (ProgressReporter unused = new ProgressReporter(console, status)) {
+      return work.get();
+    }
   }
 
   /** Replaces the status. Thread-safe. */

@@ -1,0 +1,191 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.client.Catalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the metadata commands on a table with versions 1 (create), 2 and 3 (appends). */
+class TableCommandsTest {
+  @TempDir Path directory;
+  private CommandRunner runner;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    runner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString()));
+    runner.runText("create", "t", "--schema", "id bigint, tag string", "--partition-by", "tag");
+    appendRows(1, "1,a\n2,a\n3,b\n");
+    appendRows(2, "10,a\n");
+  }
+
+  @Test
+  void createsAndDropsTables() {
+    assertThat(runner.runFailure(3, "create", "t", "--schema", "x int")).contains("exists");
+    assertThat(
+            runner
+                .runJson("create", "t", "--schema", "x int", "--if-not-exists")
+                .get("created")
+                .asBoolean())
+        .isFalse();
+    runner.runFailure(2, "create", "../t", "--schema", "x int");
+    assertThat(runner.runFailure(2, "create", "u", "--schema", "x integr")).contains("integr");
+    runner.runFailure(2, "create", "u", "--schema", "x int", "--partition-by", "y");
+    assertThat(runner.runText("tables")).isEqualTo("t\n");
+
+    List<Path> files = listFiles();
+    runner.runText("drop", "t");
+    assertThat(runner.runJson("tables")).isEmpty();
+    runner.runFailure(2, "describe", "t");
+    runner.runText("cleanup", "t");
+    assertThat(files).allMatch(Files::exists);
+    runner.runText("cleanup", "t", "--retention", "0s");
+    assertThat(files).noneMatch(Files::exists);
+    runner.runFailure(2, "cleanup", "missing");
+
+    runner.runText("create", "t", "--schema", "x int");
+    assertThat(runner.runJson("history", "t").findValuesAsText("kind")).containsExactly("create");
+  }
+
+  @Test
+  void listsFilesByPredicateAndVersion() {
+    assertThat(listFiles()).hasSize(3).allMatch(Path::isAbsolute).allMatch(Files::exists);
+    assertThat(
+            runner
+                .runJson("files", "t", "--where", "tag = 'a' AND id < 5")
+                .findValuesAsText("row_count"))
+        .containsExactly("2");
+    assertThat(runner.runJson("files", "t", "--version", "2")).hasSize(2);
+    assertThat(runner.runJson("files", "t", "--version", "1")).isEmpty();
+    assertThat(runner.runJson("files", "t", "--timestamp", "2999-01-01T00:00:00Z")).hasSize(3);
+    assertThat(runner.runText("files", "t")).contains("partition", "tag=b");
+    runner.runFailure(2, "files", "t", "--version", "9");
+    assertThat(runner.runFailure(2, "files", "t", "--where", "colour = 1")).contains("colour");
+  }
+
+  @Test
+  void showsHistoryAndChanges() {
+    JsonNode history = runner.runJson("history", "t");
+    assertThat(history.findValuesAsText("version")).containsExactly("1", "2", "3");
+    assertThat(history.at("/1/writer_id").asText()).isEqualTo("loader");
+    assertThat(history.at("/1/added/row_count").asLong()).isEqualTo(3);
+    assertThat(runner.runJson("history", "t", "--limit", "1").findValuesAsText("version"))
+        .containsExactly("3");
+    assertThat(runner.runJson("history", "t", "--from", "2", "--to", "2")).hasSize(1);
+    assertThat(runner.runText("history", "t")).hasLineCount(5);
+
+    assertThat(runner.runJson("log", "show", "t", "2").get("added_files")).hasSize(2);
+    assertThat(runner.runText("log", "show", "t", "1")).contains("id bigint");
+    runner.runFailure(2, "log", "show", "t", "4");
+
+    assertThat(runner.runJson("changes", "t", "--from", "2").findValuesAsText("version"))
+        .containsExactly("3");
+    assertThat(runner.runJson("changes", "t", "--from", "3")).isEmpty();
+    assertThat(runner.runText("changes", "t", "--from", "1", "--where", "tag = 'b'"))
+        .hasLineCount(3);
+    runner.runFailure(2, "changes", "t", "--from", "4");
+  }
+
+  @Test
+  void altersInCommandLineOrder() {
+    runner.runText(
+        "alter",
+        "t",
+        "--rename-column",
+        "id=key",
+        "--add-column",
+        "id int",
+        "--widen-column",
+        "id bigint",
+        "--add-column",
+        "\"unit price\" decimal(9, 2)",
+        "--set-property",
+        "owner=a=b");
+    JsonNode description = runner.runJson("describe", "t");
+    assertThat(description.findValuesAsText("name"))
+        .containsExactly("key", "tag", "id", "unit price");
+    assertThat(description.at("/columns/2/type").asText()).isEqualTo("bigint");
+    assertThat(description.at("/properties/owner").asText()).isEqualTo("a=b");
+    assertThat(runner.runText("describe", "t", "--version", "2"))
+        .contains("3 rows")
+        .doesNotContain("price");
+
+    runner.runFailure(2, "alter", "t");
+    runner.runFailure(2, "alter", "t", "--add-column", "extra");
+    runner.runFailure(2, "alter", "t", "--add-column", "extra int", "--drop-column", "missing");
+    assertThat(runner.runJson("describe", "t")).isEqualTo(description);
+  }
+
+  @Test
+  void restoresOnceAndCleansUp() {
+    List<Path> files = listFiles();
+    String[] restore = {
+      "restore", "t", "--version", "2", "--writer-id", "rollback", "--batch", "1"
+    };
+    assertThat(runner.runJson(restore).toString()).isEqualTo("{\"version\":4,\"duplicate\":false}");
+    assertThat(runner.runJson("describe", "t").get("row_count").asLong()).isEqualTo(3);
+
+    assertThat(
+            runner
+                .runJson("cleanup", "t", "--retention", "0s", "--dry-run")
+                .get("removed_file_count")
+                .asLong())
+        .isEqualTo(1);
+    assertThat(files).allMatch(Files::exists);
+    runner.runText("cleanup", "t", "--retention", "0s");
+    assertThat(files.stream().filter(Files::exists))
+        .containsExactlyInAnyOrderElementsOf(listFiles());
+
+    assertThat(runner.runJson(restore).toString()).isEqualTo("{\"version\":4,\"duplicate\":true}");
+    assertThat(runner.runCommand("restore", "t", "--version", "3").exitCode()).isIn(2, 3);
+    assertThat(runner.runJson("describe", "t").get("version").asLong()).isEqualTo(4);
+  }
+
+  @Test
+  void verifiesCheckpointAndDetectsMissingFile() throws IOException {
+    assertThat(runner.runJson("checkpoint", "t").get("checkpoint_sequence").asLong()).isPositive();
+    assertThat(runner.runJson("verify", "t").get("problems")).isEmpty();
+    Path file = listFiles().get(0);
+    Files.delete(file);
+    assertThat(runner.runFailure(1, "verify", "t")).contains(file.getFileName().toString());
+  }
+
+  @Test
+  void listsOpenLeasesAndEscapesControlCharacters() {
+    assertThat(runner.runJson("leases", "t")).isEmpty();
+    try (Catalog catalog =
+        Catalog.builder()
+            .setWarehouse(directory.resolve("warehouse").toString())
+            .setOwner("job\u001b[2J")
+            .build()) {
+      catalog.loadTable("t").openLease(Duration.ofHours(1)).close();
+    }
+    assertThat(runner.runJson("leases", "t").at("/0/timeout_ms").asLong()).isEqualTo(3_600_000);
+    assertThat(runner.runText("leases", "t")).contains("job\\x1b[2J");
+  }
+
+  private void appendRows(int batchNumber, String rows) throws IOException {
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,tag\n" + rows);
+    runner.runText(
+        "append",
+        "t",
+        file.toString(),
+        "--writer-id",
+        "loader",
+        "--batch",
+        Integer.toString(batchNumber));
+  }
+
+  private List<Path> listFiles() {
+    return runner.runJson("files", "t").findValuesAsText("path").stream().map(Path::of).toList();
+  }
+}

@@ -1,0 +1,95 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UsageTest {
+  private final CommandRunner runner = new CommandRunner(Map.of());
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "demo",
+        "create",
+        "append",
+        "merge",
+        "delete",
+        "overwrite",
+        "query",
+        "files",
+        "tables",
+        "describe",
+        "history",
+        "log show",
+        "changes",
+        "leases",
+        "alter",
+        "restore",
+        "import",
+        "drop",
+        "checkpoint",
+        "compact",
+        "cleanup",
+        "verify",
+        "server",
+        "cluster up",
+        "cluster status",
+        "cluster start-node",
+        "cluster down"
+      })
+  void printsHelpWithExamples(String command) {
+    assertThat(runner.runText()).contains("  " + command.split(" ")[0] + " ");
+    assertThat(runner.runText(("help " + command).split(" ")))
+        .contains("Usage: tablelog " + command, "Examples:");
+  }
+
+  @Test
+  void acceptsGlobalOptionsBeforeAndAfterSubcommand() {
+    runner.runText("--warehouse", directory.toString(), "create", "tables", "--schema", "id int");
+    assertThat(runner.runText("--json", "tables", "--warehouse=" + directory))
+        .isEqualTo("[\n\"tables\"\n]\n");
+    assertThat(runner.runText("--warehouse=" + directory, "log", "--json", "show", "tables", "1"))
+        .contains("\"create\"");
+  }
+
+  @Test
+  void prefersOptionToVariable() {
+    CommandRunner configuredRunner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.resolve("a").toString()));
+    configuredRunner.runText("create", "t", "--schema", "id int");
+    assertThat(configuredRunner.runJson("tables")).hasSize(1);
+    assertThat(configuredRunner.runJson("tables", "--warehouse", directory.resolve("b").toString()))
+        .isEmpty();
+  }
+
+  @Test
+  void reportsBadUsageWithExitCode2() {
+    assertThat(runner.runFailure(2, "histroy")).contains("Did you mean");
+    assertThat(runner.runFailure(2, "tables")).contains("TABLELOG_WAREHOUSE");
+    assertThat(runner.runFailure(2, "create", "t")).contains("--schema", "tablelog create --help");
+    assertThat(runner.runFailure(2, "cleanup", "t", "--retention", "7")).contains("7d");
+    assertThat(runner.runFailure(2, "tables", "--warehouse", "gs://bucket")).contains("s3://");
+    runner.runFailure(2, "cluster");
+    runner.runFailure(2, "--json");
+  }
+
+  @Test
+  void printsErrorAsOneJsonValue() {
+    for (String arguments :
+        new String[] {"describe missing --json", "describe --bad-option --json"}) {
+      CommandRunner.Result result =
+          new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.toString()))
+              .runCommand(arguments.split(" "));
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(CommandRunner.parseJson(result.output()).get("error").asText())
+          .isEqualTo("invalid_input");
+    }
+  }
+}
