@@ -4,7 +4,6 @@ import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 /** The {@code append} subcommand. */
 @Command(
@@ -14,11 +13,10 @@ import picocli.CommandLine.Mixin;
       "  tablelog append tags rows.csv --writer-id loader --batch 7",
       "  tablelog append tags day/*.parquet --no-batch-id"
     })
-public final class AppendCommand extends JobCommand {
-  @Mixin private final InputFileOptions input = new InputFileOptions();
+public final class AppendCommand extends FileJobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.append(table, input.createSource());
+    return engine.append(table, createSource());
   }
 }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
       "  tablelog merge tags updates.parquet --on id --writer-id nightly --batch 20250131",
       "  tablelog merge tags updates.csv --on tag,id --reserve 10s --no-batch-id"
     })
-public final class MergeCommand extends JobCommand {
+public final class MergeCommand extends FileJobCommand {
   @Option(
       names = "--on",
       required = true,
@@ -25,15 +25,11 @@ public final class MergeCommand extends JobCommand {
       description = "The key columns. Include the partition columns to read fewer files.")
   private List<String> keyColumns;
 
-  @Mixin private final InputFileOptions input = new InputFileOptions();
   @Mixin private final RedoOptions redo = new RedoOptions();
 
   @Override
   Job createJob(DataEngine engine, Table table) {
     return engine.merge(
-        table,
-        input.createSource(),
-        keyColumns.stream().map(String::strip).toList(),
-        redo.getPolicy());
+        table, createSource(), keyColumns.stream().map(String::strip).toList(), redo.getPolicy());
   }
 }

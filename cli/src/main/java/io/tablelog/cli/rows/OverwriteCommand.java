@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
     description = "Replace the rows that satisfy a condition with the rows of files.",
     footer =
         "  tablelog overwrite tags vip.csv --where \"tag = 'vip'\" --writer-id backfill --batch 1")
-public final class OverwriteCommand extends JobCommand {
+public final class OverwriteCommand extends FileJobCommand {
   @Option(
       names = "--where",
       required = true,
@@ -21,11 +21,10 @@ public final class OverwriteCommand extends JobCommand {
       description = "The rows to replace; 'true' for all. Every input row must satisfy it.")
   private String condition;
 
-  @Mixin private final InputFileOptions input = new InputFileOptions();
   @Mixin private final RedoOptions redo = new RedoOptions();
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.overwrite(table, input.createSource(), condition, redo.getPolicy());
+    return engine.overwrite(table, createSource(), condition, redo.getPolicy());
   }
 }

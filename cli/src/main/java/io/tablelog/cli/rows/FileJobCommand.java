@@ -7,8 +7,8 @@ import java.util.List;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The input files of a subcommand, and how to read them. */
-final class InputFileOptions {
+/** A job subcommand that reads its rows from files. */
+abstract class FileJobCommand extends JobCommand {
   @Parameters(
       index = "1..*",
       arity = "1..*",
@@ -68,7 +68,7 @@ final class InputFileOptions {
   @Option(names = "--decimal-comma", order = 67, description = "Read 1,5 in CSV as 1.5.")
   private boolean decimalComma;
 
-  RowSource createSource() {
+  final RowSource createSource() {
     return RowSource.ofFiles(
         files,
         new InputOptions(
