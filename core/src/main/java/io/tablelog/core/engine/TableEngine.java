@@ -5,6 +5,7 @@ import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
 import io.tablelog.core.commit.CommitPreparer;
 import io.tablelog.core.commit.HistoryChecker;
+import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.head.HeadProbe;
@@ -31,6 +32,7 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +56,7 @@ public final class TableEngine implements TableService {
   private final Scheduler scheduler;
   private final PartStore parts;
   private final LogReader log;
+  private final LogWriter writer;
   private final StateLoader loader;
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -74,6 +77,7 @@ public final class TableEngine implements TableService {
     scheduler = resources.scheduler();
     parts = new PartStore(store, resources.partCache(), scheduler);
     log = new LogReader(name, store, resources.logCache());
+    writer = new LogWriter(store, log, resources.storeProbe());
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
     probe = new HeadProbe(follower, scheduler);
@@ -86,7 +90,7 @@ public final class TableEngine implements TableService {
             follower,
             probe,
             log,
-            new LogWriter(store, log, resources.storeProbe()),
+            writer,
             new CommitPreparer(follower, history, parts),
             scheduler,
             settings.serverAddress(),
@@ -133,6 +137,22 @@ public final class TableEngine implements TableService {
   /** Returns a state that includes every log object created before this call. */
   public CompletableFuture<TableState> confirmHead() {
     return serve(BYTES_PER_REQUEST, probe::confirm);
+  }
+
+  /**
+   * Catches up with the log, and does ahead of time what would delay this engine's first commit:
+   * the check of the store, and a search of the batch runs, which caches their indexes.
+   */
+  public CompletableFuture<Void> prepareTakeover() {
+    return confirmHead()
+        .thenCompose(
+            state -> {
+              List<BatchRecord> newest = state.tail().listBatchesAfter(state.getSequence() - 1);
+              return newest.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.allOf(
+                      writer.verifyStore(), state.base().batches().lookup(newest.get(0).getKey()));
+            });
   }
 
   /** Returns the newest state in memory, without I/O, or empty if the table is not loaded. */

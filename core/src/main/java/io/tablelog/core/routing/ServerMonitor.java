@@ -185,7 +185,7 @@ final class ServerMonitor {
               + (hasAnswered ? 2 * pingNanos : CONNECT_TIMEOUT.toNanos()) / checkIntervalNanos;
       scheduleCheck();
     }
-    if (checkCount > checkLimit) {
+    if (checkCount >= checkLimit) {
       suspect("no answer for %d ms".formatted(checkLimit * checkIntervalNanos / 1_000_000));
     } else if (checkCount >= SILENT_CHECKS_BEFORE_PING) {
       sendPing();

@@ -109,8 +109,8 @@ public final class Standby implements AutoCloseable {
       if (pollingTables.add(table)) {
         var unused =
             pool.getEngine(table)
-                .confirmHead()
-                .whenComplete((state, failure) -> pollingTables.remove(table));
+                .prepareTakeover()
+                .whenComplete((prepared, failure) -> pollingTables.remove(table));
       }
     }
   }
