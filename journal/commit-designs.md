@@ -37,7 +37,10 @@ Design (a) commits about 15 a second at either load. Hedging by itself cuts p99 
 the unhedged p99 near 700 ms. It is worse, because one stall delays every commit queued behind it.
 
 The pipelined writer measures the write path only: it has no competing writer and no conflict
-checks. Its protocol is checked separately by `experiments/commit-designs/pipelined.pml`.
+checks. Its protocol is checked separately by `experiments/commit-designs/pipelined.pml`, with the
+product model's actors and assertions for P1 to P5. All five scenarios hold (4.6 to 23 million
+states, with one reservation of two slots). Two seeded bugs are caught: ignoring the record in
+flight, and a direct writer that puts a record in a reserved slot.
 
 ## Decision
 
