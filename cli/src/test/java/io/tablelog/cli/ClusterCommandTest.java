@@ -85,6 +85,29 @@ class ClusterCommandTest {
         .contains("no cluster");
   }
 
+  @Test
+  void setsAndClearsStorageFaults() throws Exception {
+    runner.runText(
+        "cluster", "up", formatDirectoryOption(), "--storage-nodes=1", "--table-servers=0");
+
+    JsonNode faulty =
+        runner.runJson(
+            "cluster",
+            "faults",
+            "{\"outage\": true}",
+            "--profile=s3-express",
+            formatDirectoryOption());
+    JsonNode cleared = runner.runJson("cluster", "faults", "{}", formatDirectoryOption());
+
+    assertThat(faulty.at("/0/faults/outage").asBoolean()).isTrue();
+    assertThat(cleared.at("/0/faults/outage").asBoolean(true)).isFalse();
+    assertThat(cleared.at("/0/profile").asText()).isEqualTo("s3-express");
+    assertThat(
+            runner.runFailure(
+                2, "cluster", "faults", "{\"stallRatio\": 2}", formatDirectoryOption()))
+        .contains("stallRatio is 2.0");
+  }
+
   private String formatDirectoryOption() {
     return "--directory=" + directory;
   }

@@ -80,6 +80,7 @@ public final class SimulatorAdmin {
    */
   @CanIgnoreReturnValue
   public List<NodeStatus> setFaults(Faults faults) throws IOException {
+    faults.checkValues();
     return callAllNodes("PUT", AdminProtocol.FAULTS, AdminProtocol.encodeMessage(faults));
   }
 

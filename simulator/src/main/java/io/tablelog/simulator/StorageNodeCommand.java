@@ -40,6 +40,11 @@ public final class StorageNodeCommand implements Callable<Integer> {
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
 
+  /**
+   * In a larger cluster a node gets too few requests to repay the optimizing compiler's CPU time.
+   */
+  private static final int MAX_OPTIMIZED_NODE_COUNT = 24;
+
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final long IDLE_HEAP_BYTES = 40L << 20;
 
@@ -83,6 +88,9 @@ public final class StorageNodeCommand implements Callable<Integer> {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
+    if (settings.endpoints().size() > MAX_OPTIMIZED_NODE_COUNT) {
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     Collections.addAll(
         command,
         "-cp",

@@ -1,7 +1,12 @@
 package io.tablelog.cli.cluster;
 
 import io.tablelog.cli.framework.BaseCommand;
+import io.tablelog.simulator.SimulatorAdmin;
+import io.tablelog.simulator.admin.AdminProtocol;
+import io.tablelog.simulator.fault.Faults;
+import io.tablelog.simulator.fault.LatencyProfile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +29,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Status.class,
       ClusterCommand.StartNode.class,
       ClusterCommand.StopNode.class,
+      ClusterCommand.SetFaults.class,
       ClusterCommand.Down.class
     })
 public final class ClusterCommand {
@@ -157,6 +163,42 @@ public final class ClusterCommand {
       LocalCluster cluster = LocalCluster.open(directory);
       cluster.stopNode(nodeName);
       printStatus(cluster);
+    }
+  }
+
+  @Command(
+      name = "faults",
+      description =
+          "Show or set the storage nodes' faults and latency, and show their request counts.",
+      footer = {
+        "  tablelog cluster faults '{\"lostResponseRatio\": 0.2}' --directory /tmp/cluster",
+        "  tablelog cluster faults '{}' --profile s3-express --directory /tmp/cluster"
+      })
+  static final class SetFaults extends Subcommand {
+    @Parameters(
+        paramLabel = "JSON",
+        arity = "0..1",
+        description = "Replaces all faults; {} clears them. See docs/simulator.md for the fields.")
+    private @Nullable String faultsJson;
+
+    @Option(
+        names = "--profile",
+        paramLabel = "PROFILE",
+        description = "The latency profile, until a node restarts.")
+    private @Nullable String profileName;
+
+    @Override
+    protected void runCommand() throws IOException {
+      SimulatorAdmin admin = new SimulatorAdmin(LocalCluster.open(directory).getStorageEndpoints());
+      LatencyProfile profile = profileName == null ? null : LatencyProfile.parseName(profileName);
+      if (faultsJson != null) {
+        admin.setFaults(
+            AdminProtocol.decodeMessage(faultsJson.getBytes(StandardCharsets.UTF_8), Faults.class));
+      }
+      if (profile != null) {
+        admin.setProfile(profile);
+      }
+      getConsole().printJson(admin.getStatuses());
     }
   }
 

@@ -106,7 +106,8 @@ public final class Faults {
     return copy;
   }
 
-  void checkValues() {
+  /** Throws {@link IllegalArgumentException} if a value parsed from JSON is out of range. */
+  public void checkValues() {
     checkRange("lostResponseRatio", lostResponseRatio, 1);
     checkRange("lateWriteRatio", lateWriteRatio, 1);
     checkRange("conflictRatio", conflictRatio, 1);
