@@ -195,6 +195,23 @@ class InputFileTest extends WarehouseTest {
   }
 
   @Test
+  void convertsInt96OnlyWithoutLoss() throws Exception {
+    Table table = createTable("v timestamp");
+    String option = "WRITE_TIMESTAMP_AS_INT96 true";
+    appendFile(
+        table,
+        writeParquet(
+            "a.parquet",
+            "SELECT TIMESTAMP '9999-12-31 23:59:59.000001' AS v UNION ALL SELECT NULL",
+            option));
+    assertThat(readTable()).containsExactly("9999-12-31 23:59:59.000001+00", "NULL");
+    Path nanos =
+        writeParquet(
+            "b.parquet", "SELECT TIMESTAMP_NS '2024-01-01 00:00:00.000000001' AS v", option);
+    assertThatThrownBy(() -> appendFile(table, nanos)).hasMessageContaining("row 1, column 'v'");
+  }
+
+  @Test
   void numbersRowOfLargeFileCorrectly() throws Exception {
     Table table = createTable("id int");
     Path path =

@@ -1,5 +1,7 @@
 package io.tablelog.data.engine;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.jobs.FileStores;
@@ -9,10 +11,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.Properties;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +25,15 @@ public final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
   private final Path directory;
-  private final DuckDBConnection rootConnection;
+  private final Properties properties = new Properties();
   private final FileStores fileStores;
   private final ProgressListener progress;
+  private @Nullable DuckDBConnection rootConnection;
+  private boolean closed;
 
-  /** Opens a database with DuckDB's {@code settings}. It owns {@code fileStores}. */
+  /**
+   * Creates a database that starts on first use with {@code settings}. It owns {@code fileStores}.
+   */
   public Database(
       Path temporaryDirectory,
       Map<String, String> settings,
@@ -34,31 +42,47 @@ public final class Database implements AutoCloseable {
     this.directory = createDirectory(temporaryDirectory, "tablelog-");
     this.fileStores = fileStores;
     this.progress = progress;
-    Properties properties = new Properties();
     properties.putAll(settings);
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
-    properties.setProperty("temp_directory", directory.resolve("spill").toString());
+
     // An input file may be replaced between two jobs within its timestamp's resolution.
     properties.setProperty("enable_external_file_cache", "false");
-
-    try {
-      rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
-    } catch (SQLException e) {
-      deleteDirectory(directory);
-      throw Session.translateError(e);
-    }
   }
 
   /** Opens a connection with its own temporary tables and files. */
   public Session openSession() {
     try {
-      Session session =
-          new Session(this, rootConnection.duplicate(), createDirectory(directory, "job-"));
-      session.execute("SET TimeZone = 'UTC'; SET Calendar = 'gregorian'");
-      return session;
+      return new Session(this, openConnection(), createDirectory(directory, "job-"));
     } catch (SQLException e) {
       throw Session.translateError(e);
+    }
+  }
+
+  private synchronized DuckDBConnection openConnection() throws SQLException {
+    checkState(!closed, "The engine is closed");
+    if (rootConnection != null) {
+      try {
+        return configureConnection(rootConnection.duplicate());
+      } catch (SQLException e) {
+        // An internal error, which a malformed input file can cause, disables the whole instance.
+        LOG.warn("Restarting DuckDB: {}", e.getMessage());
+        rootConnection.close();
+      }
+    }
+    properties.setProperty("temp_directory", createDirectory(directory, "spill-").toString());
+    rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
+    return configureConnection(rootConnection.duplicate());
+  }
+
+  private static DuckDBConnection configureConnection(DuckDBConnection connection)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET TimeZone = 'UTC'; SET Calendar = 'gregorian'");
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
     }
   }
 
@@ -90,9 +114,12 @@ public final class Database implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
     try {
-      rootConnection.close();
+      if (rootConnection != null) {
+        rootConnection.close();
+      }
     } catch (SQLException e) {
       throw Session.translateError(e);
     } finally {

@@ -87,8 +87,9 @@ public final class Session implements AutoCloseable {
    * Returns {@link IllegalArgumentException} for bad SQL or data, else {@link TablelogException}.
    */
   public static RuntimeException translateError(SQLException error) {
-    // The position that follows the message refers to generated SQL.
-    String message = String.valueOf(error.getMessage()).replaceFirst("(?s)\\s*\nLINE \\d+:.*", "");
+    // A message may end with a position in generated SQL, or with a native stack trace.
+    String message =
+        String.valueOf(error.getMessage()).replaceFirst("(?s)\\s*\n(LINE \\d+|Stack Trace):.*", "");
     Matcher matcher = INPUT_ERROR.matcher(message);
     return matcher.lookingAt()
         ? new IllegalArgumentException(message.substring(matcher.end()).strip(), error)

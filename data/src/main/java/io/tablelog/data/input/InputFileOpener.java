@@ -76,7 +76,7 @@ final class InputFileOpener {
   }
 
   private InputFile.Layout describeParquet(Path path) {
-    String reader = ", hive_partitioning = false, can_have_nan = true)";
+    String reader = ", hive_partitioning = false, can_have_nan = true, int96_as = 'struct')";
     List<InputFile.Column> columns = new ArrayList<>();
     session
         .describeQuery("FROM read_parquet(" + Sql.formatPaths(List.of(path)) + reader)

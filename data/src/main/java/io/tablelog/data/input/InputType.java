@@ -23,6 +23,12 @@ record InputType(String name, Map<String, InputType> children) {
   /** A value in a JSON Lines file. */
   static final InputType JSON = new InputType("json", Map.of());
 
+  /**
+   * A Parquet INT96 timestamp, read in two parts so that neither its range nor its nanoseconds are
+   * lost.
+   */
+  static final String INT96 = "STRUCT(date DATE, \"time\" TIME_NS)";
+
   /** Resolves a DuckDB type name, having DuckDB take nested types apart. */
   static InputType parseName(Session session, String typeName) {
     if (typeName.endsWith("]")) {
@@ -31,7 +37,7 @@ record InputType(String name, Map<String, InputType> children) {
           Map.of("element", parseName(session, typeName.substring(0, typeName.lastIndexOf('[')))));
     }
     boolean struct = typeName.startsWith("STRUCT(");
-    if (!struct && !typeName.startsWith("MAP(")) {
+    if (typeName.equals(INT96) || (!struct && !typeName.startsWith("MAP("))) {
       return new InputType(typeName, Map.of());
     }
     Map<String, InputType> children = new LinkedHashMap<>();

@@ -82,6 +82,14 @@ final class ScalarConversions {
     String target = Sql.formatType(type);
     String cast = formatTryCast(value, target);
     String reversible = formatTryCast(cast, source) + " = " + value;
+    if (source.equals(InputType.INT96)) {
+      String time = "CAST(" + value + "['time'] AS TIME)";
+      String timestamp =
+          keepIf(
+              "CAST(%s AS TIME_NS) = %s['time']".formatted(time, value),
+              value + "['date'] + " + time);
+      return convertValue(timestamp, "TIMESTAMP", type);
+    }
     if (isTemporal(source) && isTemporal(target)) {
       return convertTemporal(value, source, type);
     }

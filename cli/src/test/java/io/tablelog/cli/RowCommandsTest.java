@@ -1,0 +1,109 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowCommandsTest {
+  @TempDir Path directory;
+  private CommandRunner runner;
+
+  @BeforeEach
+  void createTable() {
+    runner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString()));
+    runner.runText("create", "t", "--schema", "id bigint, tag string", "--partition-by", "tag");
+  }
+
+  private String writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text).toString();
+  }
+
+  @Test
+  void runsEachJobExactlyOnce() throws IOException {
+    String[][] commands = {
+      {
+        "append",
+        "t",
+        writeFile("a.csv", "id,tag\n1,a\n2,a\n3,b\n"),
+        "--writer-id",
+        "w",
+        "--batch",
+        "1"
+      },
+      {
+        "merge",
+        "t",
+        writeFile("b.jsonl", "{\"id\": 3, \"tag\": \"a\"}\n{\"id\": 4}"),
+        "--on",
+        "id",
+        "--reserve",
+        "5s",
+        "--writer-id",
+        "w",
+        "--batch",
+        "2"
+      },
+      {"delete", "t", "--where", "id = 1", "--writer-id", "w", "--batch", "3"},
+      {
+        "overwrite",
+        "t",
+        writeFile("c.csv", "id,tag\n5,a\n"),
+        "--where",
+        "id > 3",
+        "--writer-id",
+        "w",
+        "--batch",
+        "4"
+      }
+    };
+    for (boolean duplicate : new boolean[] {false, true}) {
+      for (int index = 0; index < commands.length; index++) {
+        JsonNode result = runner.runJson(commands[index]);
+        assertThat(result.get("version").asInt()).isEqualTo(index + 2);
+        assertThat(result.get("duplicate").asBoolean()).isEqualTo(duplicate);
+      }
+    }
+    assertThat(runner.runJson("compact", "t", "--sort-by", "id").at("/added/file_count").asInt())
+        .isEqualTo(1);
+    assertThat(runner.runJson("query", "SELECT list(id ORDER BY id) AS ids FROM t"))
+        .hasToString("[{\"ids\":[2,3,5]}]");
+    assertThat(runner.runText("query", "FROM t WHERE id = 4", "--version", "3")).contains("NULL");
+  }
+
+  @Test
+  void printsJsonThatAppendReadsBack() throws IOException {
+    runner.runText(
+        "create",
+        "u",
+        "--schema",
+        "b binary, d decimal(30, 2), ts timestamp, ntz timestamp_ntz, x double, m map<date, list<int>>");
+    String row =
+        "{\"b\":\"\\\\x00\\\\xff\",\"d\":1234567890123456789012345678.90,\"ts\":\"2024-01-01T00:00:00Z\",\"ntz\":\"2024-01-01T00:00:00\",\"x\":\"NaN\",\"m\":{\"2024-01-01\":[1,null]}}";
+    runner.runText("append", "u", writeFile("a.jsonl", row), "--no-batch-id");
+    assertThat(runner.runText("query", "FROM u", "--json")).contains(row);
+  }
+
+  @Test
+  void reportsBadInputWithExitCode2() throws IOException {
+    String path = writeFile("a.csv", "id,tag\n1,a\nx,b\n");
+    assertThat(runner.runFailure(2, "append", "t", path)).contains("--writer-id");
+    assertThat(runner.runFailure(2, "append", "t", path, "--no-batch-id"))
+        .contains("a.csv: row 2, column 'id'");
+    assertThat(runner.runFailure(2, "append", "t", path + ".csv", "--no-batch-id"))
+        .contains("does not exist");
+    assertThat(runner.runFailure(2, "delete", "t", "--where", "idd = 1", "--no-batch-id"))
+        .contains("idd");
+    runner.runFailure(2, "query", "SELECT * FROM");
+    runner.runFailure(2, "compact", "t", "--sort-by", "missing");
+    runner.runFailure(2, "import", "t", directory.resolve("missing").toString());
+    assertThat(runner.runJson("query", "FROM t")).isEmpty();
+  }
+}

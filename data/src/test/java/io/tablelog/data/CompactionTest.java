@@ -1,0 +1,83 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.Compactor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class CompactionTest extends WarehouseTest {
+  @Test
+  void sortsRowsIntoFilesWithDisjointRanges() throws Exception {
+    Table table = createTable("id bigint, payload string");
+    appendFile(
+        table,
+        writeParquet(
+            "a.parquet",
+            "SELECT i * 7919 % 400000 AS id, md5(i::VARCHAR) AS payload FROM range(400000) r(i)"));
+    CompactionOptions options =
+        CompactionOptions.DEFAULT
+            .withSortColumns(List.of("id"))
+            .withTargetByteCount(1 << 20)
+            .withRewriteAll(true);
+    engine.createCompactor(table, options).runPass();
+
+    assertThat(listFiles(table)).hasSizeGreaterThan(1);
+    for (int id = 0; id < 400_000; id += 33_333) {
+      assertThat(table.getSnapshot().scanFiles(Predicates.equal("id", id))).hasSize(1);
+    }
+    assertThat(queryRows("SELECT count(DISTINCT id) FROM t")).containsExactly(List.of(400_000L));
+  }
+
+  @Test
+  void commitsRemainingGroupsWhenAnotherJobReplacesInput() {
+    Table table = createTable("id int, tag string", "tag");
+    appendRows(table, List.of(1, "a"), List.of(2, "b"));
+    appendRows(table, List.of(3, "a"), List.of(4, "b"));
+    AtomicBoolean deleted = new AtomicBoolean();
+    progress =
+        (phase, completedCount, totalCount) -> {
+          if (phase.equals("Uploading files") && !deleted.getAndSet(true)) {
+            engine.delete(table, "id = 1").commitWithoutBatchId();
+          }
+        };
+    CompactionResult result = engine.createCompactor(table, CompactionOptions.DEFAULT).runPass();
+
+    assertThat(result.removed().fileCount()).isEqualTo(2);
+    assertThat(readTable()).containsExactly("2|b", "3|a", "4|b");
+  }
+
+  @Test
+  @Timeout(120)
+  void compactsContinuouslyUntilInterrupted() throws Exception {
+    Table table = createTable("id int, tag int", "tag");
+    Compactor compactor = engine.createCompactor(table, CompactionOptions.DEFAULT);
+    FutureTask<Void> task =
+        new FutureTask<>(
+            () -> {
+              compactor.runContinuously(Duration.ofMillis(20), result -> {});
+              return null;
+            });
+    Thread thread = new Thread(task);
+    thread.start();
+    IntStream.range(0, 30).parallel().forEach(id -> appendRows(table, List.of(id, id % 3)));
+    while (listFiles(table).size() > 3 && !task.isDone()) {
+      Thread.sleep(20);
+    }
+    thread.interrupt();
+
+    assertThatThrownBy(task::get).hasCauseInstanceOf(InterruptedException.class);
+    assertThat(queryRows("SELECT count(*), count(DISTINCT id) FROM t"))
+        .containsExactly(List.of(30L, 30L));
+  }
+}

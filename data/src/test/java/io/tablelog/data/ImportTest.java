@@ -1,0 +1,157 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.FilesAlreadyAddedException;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportTest extends WarehouseTest {
+  private String getLocation() {
+    return directory.resolve("lake").toString();
+  }
+
+  @Test
+  void readsHivePartitionsByNameAcrossSchemaChanges() throws Exception {
+    writeParquet(
+        "lake/day=2024-01-01/tag=a%2Fb+c/0.parquet",
+        "SELECT 1 AS id, {x: 1} AS n, TIMESTAMP '2024-01-01 10:00:00.001' AS ts",
+        "TIMESTAMP_IS_ADJUSTED_TO_UTC true");
+    writeParquet(
+        "lake/day=2024-01-02/tag=50%/000000_0",
+        "SELECT TIMESTAMP_MS '2024-01-02 10:00:00.25' AS TS, 2::SMALLINT AS ID");
+    writeParquet(
+        "lake/day=2024-01-02/tag=__HIVE_DEFAULT_PARTITION__/0.parquet",
+        "SELECT 3 AS id, TIMESTAMP '2024-01-03' AS ts",
+        "WRITE_TIMESTAMP_AS_INT96 true");
+    writeFile("lake/_SUCCESS", "");
+    writeFile("lake/day=2024-01-02/.0.crc", "x");
+    Table table =
+        createTable("id bigint, n struct<x int>, ts timestamp, tag string, day date", "day", "tag");
+    engine.importFiles(table, getLocation()).commit(BatchId.of("import", 1));
+    table.alter(
+        SchemaChange.renameColumn("id", "key"),
+        SchemaChange.addColumn("id", PrimitiveType.INT),
+        SchemaChange.renameColumn("n.x", "y"));
+
+    List<String> expected =
+        List.of(
+            "1|{'y': 1}|2024-01-01 10:00:00.001+00|a/b+c|2024-01-01|NULL",
+            "2|NULL|2024-01-02 10:00:00.25+00|50%|2024-01-02|NULL",
+            "3|NULL|2024-01-03 00:00:00+00|NULL|2024-01-02|NULL");
+    assertThat(readTable()).isEqualTo(expected);
+    assertThat(queryRows("SELECT key FROM t WHERE ts >= '2024-01-02 10:00:00.25' ORDER BY 1"))
+        .containsExactly(List.of(2L), List.of(3L));
+    assertThat(table.getSnapshot().scanFiles(Predicates.equal("key", 2))).hasSize(1);
+    engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+    assertThat(readTable()).isEqualTo(expected);
+    assertThat(listFiles(table)).allMatch(DataFile::hasFieldIds);
+  }
+
+  @Test
+  void addsNothingTwice() throws Exception {
+    writeParquet("lake/p=1/0.parquet", "SELECT 1 AS id");
+    Table table = catalog.createTable("t", engine.inferDefinition(getLocation()));
+    assertThat(table.getDefinition()).hasToString("(id int, p bigint) partitioned by [p]");
+    engine.importFiles(table, getLocation()).commit(BatchId.of("import", 1));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("lake"));
+
+    assertThat(engine.importFiles(table, getLocation()).commit(BatchId.of("import", 1)).duplicate())
+        .isTrue();
+    assertThatThrownBy(() -> engine.importFiles(table, link.toString()).commitWithoutBatchId())
+        .isInstanceOf(FilesAlreadyAddedException.class);
+    assertThat(readTable()).containsExactly("1|1");
+  }
+
+  @Test
+  void resumesWithoutReadingFootersAgain() throws Exception {
+    Path template = writeParquet("template.parquet", "SELECT 1 AS id");
+    for (int i = 0; i < 2500; i++) {
+      String key = i % 10 == 0 ? "p=1" + i + ".parquet" : "d" + i % 77 + "/" + i + ".parquet";
+      Files.createDirectories(directory.resolve("lake/" + key).getParent());
+      Files.copy(template, directory.resolve("lake/" + key));
+    }
+    Path truncated = writeFile("lake/z.parquet", "PAR1");
+    Table table = createTable("id int");
+    assertThatThrownBy(() -> engine.importFiles(table, getLocation()).commitWithoutBatchId())
+        .hasMessageContaining("z.parquet is not a Parquet file");
+    assertThat(listFiles(table)).isEmpty();
+
+    Files.write(truncated, Files.readAllBytes(template));
+    AtomicInteger footerCount = new AtomicInteger();
+    progress = (phase, completedCount, totalCount) -> footerCount.incrementAndGet();
+    assertThat(engine.importFiles(table, getLocation()).commitWithoutBatchId().added().fileCount())
+        .isEqualTo(2501);
+    assertThat(footerCount.get()).isLessThan(600);
+    assertThat(directory.resolve("journals")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          p=1/0.parquet | SELECT 1 AS id, 2 AS extra | no column 'extra'
+          p=1/0.parquet | SELECT 1::BIGINT AS id | has type bigint, expected int
+          p=1/0.parquet | SELECT NULL::INT AS id | may contain nulls
+          p=1/0.parquet | SELECT 1 AS id, TIMESTAMP_NS '2024-01-01' AS ts | NANOS
+          p=1/0.parquet | SELECT 1 AS id, 2 AS p | differ from the directory value
+          p=x/0.parquet | SELECT 1 AS id | does not fit column p
+          q=1/0.parquet | SELECT 1 AS id | not partitioned by 'q'
+          0.parquet | SELECT 1 AS id | neither the path nor the file
+          0.parquet | SELECT 1 AS id, unnest([1, 2]) AS p | do not show a single value
+          _delta_log/0.parquet | SELECT 1 AS id | Delta table
+          """)
+  void refusesFileThatWouldBeMisread(String key, String query, String expectedMessage)
+      throws Exception {
+    writeParquet("lake/" + key, query);
+    Job job =
+        engine.importFiles(createTable("id int not null, ts timestamp, p int", "p"), getLocation());
+    assertThatThrownBy(job::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void adoptsOrRefusesForeignFieldIds() throws Exception {
+    writeParquet("lake/0.parquet", "SELECT 1 AS a, 2 AS b", "FIELD_IDS {a: 2, b: 1}");
+    Job job =
+        engine.importFiles(
+            catalog.createTable("other", TableDefinition.parse("a int, b int")), getLocation());
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContaining("field id 2");
+    engine
+        .importFiles(catalog.createTable("t", engine.inferDefinition(getLocation())), getLocation())
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1|2");
+  }
+
+  @Test
+  void refusesLocationThatOverlapsTableOfAnotherWarehouse() {
+    try (Catalog other = Catalog.open(getLocation())) {
+      appendRows(other.createTable("source", TableDefinition.parse("id int")), List.of(1));
+    }
+    Table table = createTable("id int");
+    for (String suffix : List.of("", "/source", "/source/data")) {
+      assertThatThrownBy(
+              () -> engine.importFiles(table, getLocation() + suffix).commitWithoutBatchId())
+          .hasMessageContaining("Tablelog table");
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.data.engine.Database;
+import io.tablelog.data.engine.Session;
+import io.tablelog.data.engine.Sql;
+import io.tablelog.data.query.QueryResult;
+import io.tablelog.data.sql.Condition;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.ProgressListener;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryTest extends WarehouseTest {
+  private static final String SCHEMA =
+      "n int, l bigint, f float, x double, m decimal(9, 2), w decimal(38, 0), s string, b boolean, d date, ts timestamp, ntz timestamp_ntz";
+  private static final List<String> NUMBERS =
+      List.of(
+          "0",
+          "-1",
+          "2",
+          "2.5",
+          "0.1",
+          "1e0",
+          "'2'",
+          "'1.5'",
+          "16777217",
+          "9007199254740993",
+          "9007199254740992e0",
+          "'NaN'::DOUBLE",
+          "0.1::FLOAT",
+          "1 + 1",
+          "NULL");
+  private static final List<String> TIMES =
+      List.of(
+          "'2024-01-02'",
+          "'2024-01-02 10:00:00'",
+          "DATE '2024-01-01' + 1",
+          "TIMESTAMP '2024-01-02 09:15:00.25'",
+          "TIMESTAMPTZ '2024-01-02 11:15:00.25064+02'",
+          "TIMESTAMP_NS '2024-01-02 09:15:00.250640001'",
+          "now() - INTERVAL 1 DAY",
+          "current_date",
+          "'infinity'");
+  private static final List<String> STRINGS =
+      List.of("''", "'a'", "'ab'", "'B' COLLATE nocase", "'é'", "'a' || 'b'");
+
+  private final Random random = new Random(3);
+
+  private String chooseText(List<String> texts) {
+    return texts.get(random.nextInt(texts.size()));
+  }
+
+  private String generateCondition(int depth) {
+    String column = chooseText(List.of("n", "l", "f", "x", "m", "w", "s", "d", "ts", "ntz"));
+    List<String> literals =
+        column.equals("s") ? STRINGS : column.matches("d|ts|ntz") ? TIMES : NUMBERS;
+    String operator = chooseText(List.of(" = ", " <> ", " < ", " <= ", " > ", " >= "));
+    return switch (random.nextInt(depth == 0 ? 6 : 10)) {
+      case 0, 1 -> column + operator + chooseText(literals);
+      case 2 -> chooseText(literals) + operator + column;
+      case 3 ->
+          column
+              + chooseText(List.of(" IN (", " NOT IN ("))
+              + chooseText(literals)
+              + ", "
+              + chooseText(literals)
+              + ")";
+      case 4 ->
+          column + " BETWEEN (" + chooseText(literals) + ") AND (" + chooseText(literals) + ")";
+      case 5 ->
+          chooseText(
+              List.of(
+                  column + " IS NULL",
+                  "b",
+                  "s LIKE 'a%'",
+                  "s NOT LIKE 'a_%'",
+                  "n % 2 = 0",
+                  "true",
+                  "isnan(x)"));
+      case 6, 7 -> "NOT (" + generateCondition(depth - 1) + ")";
+      default ->
+          "("
+              + generateCondition(depth - 1)
+              + chooseText(List.of(" AND ", " OR "))
+              + generateCondition(depth - 1)
+              + ")";
+    };
+  }
+
+  @Test
+  void prunesOnlyFilesWithoutMatchingRows() throws Exception {
+    Table table = createTable("id int, " + SCHEMA, "id");
+    Schema schema = table.getDefinition().getSchema();
+    executeReference("CREATE TABLE t AS " + Sql.selectNoRows(schema));
+    for (int row = 0; row < 60; row++) {
+      String values =
+          Sql.joinItems(
+              schema.getFields().subList(1, 12),
+              field -> {
+                List<String> literals =
+                    field.name().equals("s")
+                        ? STRINGS
+                        : field.name().matches("d|ts|ntz") ? TIMES.subList(0, 7) : NUMBERS;
+                return "TRY_CAST("
+                    + chooseText(literals)
+                    + " AS "
+                    + Sql.formatType(field.type())
+                    + ")";
+              });
+      executeReference("INSERT INTO t VALUES (" + row % 40 + ", " + values + ")");
+    }
+    appendFile(table, writeParquet("rows.parquet", "FROM t"));
+    List<DataFile> files = listFiles(table);
+    int prunedCount = 0;
+    int provenCount = 0;
+    try (Database database =
+            new Database(
+                directory,
+                Map.of("threads", "1"),
+                new FileStores(Map.of()),
+                ProgressListener.NONE);
+        Session session = database.openSession()) {
+      for (int i = 0; i < Integer.getInteger("conditionCount", 500); i++) {
+        String text = generateCondition(2);
+        List<String> outcomes;
+        try {
+          outcomes = queryReference("SELECT id || ':' || ((" + text + ") IS TRUE) FROM t");
+        } catch (SQLException e) {
+          continue;
+        }
+        Condition condition = Condition.parse(session, schema, text);
+        for (DataFile file : files) {
+          long id = file.getPartition().getValue(0).toLong();
+          if (!condition.superset().bind(schema).mayMatch(file)) {
+            prunedCount++;
+            assertThat(outcomes)
+                .as("%s as %s", text, condition.superset())
+                .doesNotContain(id + ":true");
+          }
+          if (condition.subset().bind(schema).mustMatch(file)) {
+            provenCount++;
+            assertThat(outcomes)
+                .as("%s as %s", text, condition.subset())
+                .doesNotContain(id + ":false");
+          }
+        }
+      }
+    }
+    assertThat(List.of(prunedCount, provenCount)).allMatch(count -> count > 2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1 | SELECT sum(v) FROM t WHERE id = 1;
+          0 | SELECT count(*) FROM t WHERE id > 7
+          1 | SELECT sum(v) FROM t x WHERE x.id = 1 AND random() < 2
+          2 | SELECT sum(v) FROM (FROM t WHERE id = 1 UNION ALL FROM t WHERE id = 2)
+          1 | WITH c AS (FROM t WHERE id = 1) SELECT sum(v) FROM c
+          2 | SELECT sum(a.v + b.v) FROM t a, t b WHERE a.id = 1 AND b.id = 2
+          3 | SELECT sum(v) FROM t WHERE id = 1 AND v < (SELECT max(v) FROM t)
+          3 | SELECT count(*) FROM t a LEFT JOIN t b ON a.id = b.id WHERE a.id = 1 AND b.id IS NULL
+          3 | SELECT count(*) FROM range(3) r(i) LEFT JOIN t ON i = id WHERE id IS NULL
+          3 | SELECT count(*) FROM range(9) r(i) ASOF JOIN t ON i >= id WHERE id = 1
+          3 | SELECT sum(v) FROM t x(v, id) WHERE id = 10
+          3 | WITH t AS (SELECT id + 1 AS id FROM t) SELECT count(*) FROM t WHERE id = 2
+          3 | SELECT count(*) FROM t, query_table('t') WHERE t.id = 1
+          3 | SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY id) AS id FROM t) WHERE id = 3
+          3 | SELECT count(*) FROM (DESCRIBE t)
+          """)
+  void returnsSameResultAsUnprunedTable(int expectedFileCount, String sql) throws Exception {
+    appendRows(createTable("id int, v int", "id"), List.of(1, 10), List.of(2, 20), List.of(3, 30));
+    executeReference("CREATE TABLE t AS FROM (VALUES (1, 10), (2, 20), (3, 30)) r(id, v)");
+    QueryResult result = engine.query(catalog, sql);
+    assertThat(result.readAllRows().get(0).get(0)).hasToString(queryReference(sql).get(0));
+    assertThat(result.getScans().get(0).fileCount()).isEqualTo(expectedFileCount);
+  }
+
+  @Test
+  void returnsLargeResultInOrder() {
+    QueryResult result =
+        engine.query(catalog, "SELECT i, i FROM range(300000) r(i) ORDER BY 1 DESC");
+    assertThat(result.getColumnNames()).containsExactly("i", "i_1");
+    assertThat(result.readAllRows().stream().map(row -> row.get(0)).toList())
+        .isEqualTo(LongStream.range(0, 300_000).map(i -> 299_999 - i).boxed().toList());
+  }
+
+  @Test
+  void reportsErrorsBeforeAnyRow() {
+    createTable("id int");
+    for (String sql :
+        List.of(
+            "SELEC 1",
+            "DELETE FROM t",
+            "SELECT 1; SELECT 2",
+            "SELECT missing FROM t",
+            "SELECT if(i = 99999, error('late'), i) FROM range(100000) r(i)")) {
+      assertThatThrownBy(() -> queryRows(sql)).isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThatThrownBy(() -> queryRows("FROM missing")).isInstanceOf(TableNotFoundException.class);
+  }
+}

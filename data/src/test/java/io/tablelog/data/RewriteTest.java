@@ -1,0 +1,294 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RewriteTest extends WarehouseTest {
+  private static final List<String> KEY = List.of("id");
+
+  private Table createFilledTable() {
+    Table table = createTable("id int, tag string, v int", "tag");
+    appendRows(
+        table,
+        createRow(1, "a", 0),
+        createRow(2, "a", 0),
+        createRow(3, "b", 0),
+        createRow(null, "b", null));
+    appendRows(table, createRow(100, "a", 0));
+    return table;
+  }
+
+  /** Runs one of {@code actions} at the start of each round of the job on this thread. */
+  private void interleaveActions(Runnable... actions) {
+    Iterator<Runnable> remaining = List.of(actions).iterator();
+    Thread jobThread = Thread.currentThread();
+    progress =
+        (phase, completedCount, totalCount) -> {
+          if (Thread.currentThread() == jobThread
+              && phase.equals("Rewriting files")
+              && remaining.hasNext()) {
+            CompletableFuture.runAsync(remaining.next()).join();
+          }
+        };
+  }
+
+  @Test
+  void updatesMovesAndInsertsRows() {
+    Table table = createFilledTable();
+    RowSource source =
+        createSource(
+            createRow(1, "a", 1),
+            createRow(2, "c", 2),
+            createRow(4, null, 4),
+            createRow(null, "b", 5));
+    JobResult result = engine.merge(table, source, KEY).commit(BatchId.of("merge", 1));
+
+    assertThat(readTable())
+        .containsExactly(
+            "100|a|0", "1|a|1", "2|c|2", "3|b|0", "4|NULL|4", "NULL|b|5", "NULL|b|NULL");
+    assertThat(result.removed().fileCount()).isEqualTo(1);
+    assertThat(engine.merge(table, source, KEY).commit(BatchId.of("merge", 1)).duplicate())
+        .isTrue();
+  }
+
+  @Test
+  void keepsColumnsThatSourceLacks() {
+    Table table = createFilledTable();
+    engine
+        .merge(
+            table, RowSource.ofRows(List.of("v", "id"), List.of(List.of(7, 3), List.of(8, 4))), KEY)
+        .commitWithoutBatchId();
+    assertThat(readTable()).contains("3|b|7", "4|NULL|8").hasSize(6);
+  }
+
+  @Test
+  void mergesColumnsNamedLikePseudoColumns() {
+    Table table = createTable("rowid int, file_index int, source_row int, s int, t int, k int");
+    appendRows(table, List.of(5, 5, 5, 5, 5, 5), List.of(6, 6, 6, 6, 6, 6));
+    engine
+        .merge(
+            table,
+            createSource(List.of(5, 9, 9, 9, 9, 5), List.of(0, 0, 0, 0, 0, 0)),
+            List.of("rowid", "k"))
+        .commitWithoutBatchId();
+    engine.delete(table, "file_index + 0 = 6").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("0|0|0|0|0|0", "5|9|9|9|9|5");
+  }
+
+  @Test
+  void rejectsTwoSourceRowsForOneKey() {
+    Job job =
+        engine.merge(
+            createFilledTable(), createSource(createRow(1, "a", 1), createRow(1, "b", 2)), KEY);
+    assertThatThrownBy(job::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("{'id': 1}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "i",
+        "i::DOUBLE",
+        "DATE '2000-01-01' + i::INT",
+        "repeat('é', 30) || i",
+        "i::DECIMAL(20, 2)"
+      })
+  void matchesManyKeysOfAnyType(String key) throws Exception {
+    writeParquet("old/a.parquet", "SELECT " + key + " AS id, 0 AS v FROM range(6000) r(i)");
+    Table table =
+        catalog.createTable("t", engine.inferDefinition(directory.resolve("old").toString()));
+    appendFile(table, directory.resolve("old/a.parquet"));
+    Path updates =
+        writeParquet("new.parquet", "SELECT " + key + " AS id, 1 AS v FROM range(0, 9000, 3) r(i)");
+    engine.merge(table, RowSource.ofFiles(List.of(updates)), KEY).commitWithoutBatchId();
+    assertThat(queryRows("SELECT count(*), count_if(v = 1)::BIGINT FROM t"))
+        .containsExactly(List.of(7000L, 3000L));
+  }
+
+  @Test
+  void deletesWholeFilesWithoutReadingThem() throws IOException {
+    Table table = createFilledTable();
+    for (DataFile file : table.getSnapshot().scanFiles(Predicates.equal("tag", "a"))) {
+      Files.delete(Path.of(table.getLocation(file)));
+    }
+    engine.delete(table, "tag = 'a' OR v < 5 -- comment").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("NULL|b|NULL");
+  }
+
+  @Test
+  void recordsBatchOfDeleteThatMatchesNothing() {
+    Table table = createFilledTable();
+    engine.delete(table, "id = 50").commit(BatchId.of("delete", 1));
+    appendRows(table, createRow(50, "a", 0));
+    engine.delete(table, "id = 50").commit(BatchId.of("delete", 1));
+    assertThat(readTable()).contains("50|a|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "id",
+        "missing = 1",
+        "id = 1) OR (true",
+        "true; SELECT 1",
+        "true LIMIT 1",
+        "true UNION SELECT 1",
+        "count(*) > 0",
+        "id = 'x'"
+      })
+  void rejectsInvalidCondition(String condition) {
+    Job job = engine.delete(createFilledTable(), condition);
+    assertThatThrownBy(job::commitWithoutBatchId).isInstanceOf(IllegalArgumentException.class);
+    assertThat(readTable()).hasSize(5);
+  }
+
+  @Test
+  void overwritesOnlyWithRowsThatSatisfyCondition() {
+    Table table = createFilledTable();
+    Job invalid =
+        engine.overwrite(
+            table, createSource(createRow(7, "a", 1), createRow(8, "b", 1)), "tag = 'a'");
+    assertThatThrownBy(invalid::commitWithoutBatchId)
+        .hasMessageContaining("row 2 does not satisfy (tag = 'a')");
+    engine
+        .overwrite(table, createSource(createRow(7, "a", 1)), "tag = 'a' AND id % 2 = 1")
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("100|a|0", "2|a|0", "3|b|0", "7|a|1", "NULL|b|NULL");
+  }
+
+  @Test
+  void turnsInsertsIntoUpdatesAndBackAsOtherJobsCommit() {
+    Table table = createFilledTable();
+    interleaveActions(
+        () -> appendRows(table, createRow(4, "x", 0), createRow(5, "x", 0)),
+        () -> engine.delete(table, "id IN (1, 5)").commitWithoutBatchId());
+    RowSource source =
+        RowSource.ofRows(
+            List.of("id", "v"),
+            List.of(List.of(1, 9), List.of(3, 9), List.of(4, 9), List.of(5, 9)));
+    JobResult result = engine.merge(table, source, KEY).commitWithoutBatchId();
+
+    assertThat(result.roundCount()).isEqualTo(3);
+    assertThat(readTable())
+        .containsExactly(
+            "100|a|0", "1|NULL|9", "2|a|0", "3|b|9", "4|x|9", "5|NULL|9", "NULL|b|NULL");
+  }
+
+  @Test
+  void reusesOutputsWhoseInputsAreUnchanged() {
+    Table table = createFilledTable();
+    interleaveActions(() -> appendRows(table, createRow(1, "z", 0)));
+    ProgressListener interleaving = progress;
+    List<Long> processedCounts = new ArrayList<>();
+    progress =
+        (phase, completedCount, totalCount) -> {
+          if (phase.equals("Rewriting files")) {
+            processedCounts.add(totalCount);
+          }
+          interleaving.reportProgress(phase, completedCount, totalCount);
+        };
+    engine.delete(table, "id % 2 = 1").commitWithoutBatchId();
+    assertThat(processedCounts).containsExactly(3L, 1L);
+    assertThat(readTable()).containsExactly("100|a|0", "2|a|0", "NULL|b|NULL");
+  }
+
+  @Test
+  void throwsConflictAfterLastRound() {
+    Table table = createFilledTable();
+    Runnable append = () -> appendRows(table, createRow(1, "a", 0));
+    interleaveActions(append, append);
+    Job job =
+        engine.merge(
+            table,
+            createSource(createRow(1, "a", 9)),
+            KEY,
+            RedoPolicy.DEFAULT.withMaxRoundCount(2));
+    assertThatThrownBy(job::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    assertThat(readTable()).doesNotContain("1|a|9");
+  }
+
+  @Test
+  void delaysConflictingAppendDuringReservation() {
+    Table table = createFilledTable();
+    CompletableFuture<JobResult> delayed = new CompletableFuture<>();
+    interleaveActions(
+        () -> appendRows(table, createRow(1, "b", 0)),
+        () -> {
+          delayed.completeAsync(
+              () -> appendRows(table, createRow(1, "c", 0)), task -> new Thread(task).start());
+          assertThatThrownBy(() -> delayed.get(1, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+        });
+    RowSource source = RowSource.ofRows(List.of("id", "v"), List.of(List.of(1, 9)));
+    JobResult merge =
+        engine
+            .merge(table, source, KEY, new RedoPolicy(Duration.ofSeconds(30), 2))
+            .commitWithoutBatchId();
+
+    assertThat(delayed.join().version()).isGreaterThan(merge.version());
+    assertThat(readTable()).contains("1|a|9", "1|b|9", "1|c|0");
+  }
+
+  @Test
+  void keepsValuesOfColumnAddedWhileJobRuns() {
+    Table table = createFilledTable();
+    interleaveActions(
+        () -> {
+          table.alter(SchemaChange.addColumn("note", PrimitiveType.STRING));
+          appendRows(table, createRow(1, "a", 0, "x"), createRow(2, "a", 0, "kept"));
+        });
+    engine.delete(table, "id = 1").commitWithoutBatchId();
+    assertThat(readTable()).contains("2|a|0|kept").noneMatch(row -> row.startsWith("1|"));
+  }
+
+  @Test
+  void compactionAvoidsPartitionsOfRunningJob() {
+    Table table = createFilledTable();
+    appendRows(table, createRow(9, "b", 0));
+    Compactor compactor = engine.createCompactor(table, CompactionOptions.DEFAULT);
+    interleaveActions(
+        () ->
+            assertThat(compactor.runPass())
+                .extracting(r -> r.removed().rowCount(), CompactionResult::deferredPartitionCount)
+                .containsExactly(3L, 1));
+    assertThat(
+            engine
+                .merge(table, createSource(createRow(1, "a", 9)), List.of("id", "tag"))
+                .commitWithoutBatchId()
+                .roundCount())
+        .isEqualTo(1);
+    assertThat(compactor.runPass().commitCount()).isEqualTo(1);
+    assertThat(listFiles(table)).hasSize(2);
+  }
+}
