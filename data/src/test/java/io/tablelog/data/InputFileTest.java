@@ -9,6 +9,7 @@ import io.tablelog.data.input.RowSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -205,9 +206,16 @@ class InputFileTest extends WarehouseTest {
             "SELECT TIMESTAMP '9999-12-31 23:59:59.000001' AS v UNION ALL SELECT NULL",
             option));
     assertThat(readTable()).containsExactly("9999-12-31 23:59:59.000001+00", "NULL");
+    // DuckDB writes whole microseconds, so one nanosecond is added to the stored 1,000,000,000.
     Path nanos =
         writeParquet(
-            "b.parquet", "SELECT TIMESTAMP_NS '2024-01-01 00:00:00.000000001' AS v", option);
+            "b.parquet",
+            "SELECT TIMESTAMP '2024-01-01 00:00:01' AS v",
+            option,
+            "COMPRESSION uncompressed");
+    String hex = HexFormat.of().formatHex(Files.readAllBytes(nanos));
+    Files.write(
+        nanos, HexFormat.of().parseHex(hex.replace("00ca9a3b00000000", "01ca9a3b00000000")));
     assertThatThrownBy(() -> appendFile(table, nanos)).hasMessageContaining("row 1, column 'v'");
   }
 
