@@ -1,5 +1,6 @@
 package io.tablelog.bench;
 
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 /** A directory with the disks of a stopped cluster after a preload, and the model of its tables. */
 final class SavedPreload {
   private static final String TABLE_PREFIX = "bench";
+  private static final Set<String> IMMUTABLE_EXTENSIONS = Set.of("sst", "blob");
 
   private final Path directory;
   private final Workload workload;
@@ -89,9 +91,19 @@ final class SavedPreload {
         // A node's disk is NODE/data. The other files describe the stopped processes.
         if (file.getNameCount() > 2 && file.getName(1).toString().equals("data")) {
           MoreFiles.createParentDirectories(clusterDirectory.resolve(file));
-          Files.copy(source.resolve(file), clusterDirectory.resolve(file));
+          copyFile(source.resolve(file), clusterDirectory.resolve(file));
         }
       }
+    }
+  }
+
+  /** Links the files that a storage node never modifies, which are nearly all of its bytes. */
+  private static void copyFile(Path source, Path target) throws IOException {
+    if (IMMUTABLE_EXTENSIONS.contains(MoreFiles.getFileExtension(source))
+        && Files.getFileStore(source).equals(Files.getFileStore(target.getParent()))) {
+      Files.createLink(target, source);
+    } else {
+      Files.copy(source, target);
     }
   }
 
