@@ -2,8 +2,10 @@ package io.tablelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.cli.framework.Json;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.nio.file.Files;
@@ -58,6 +60,33 @@ class ClusterCommandTest {
     try (ObjectStore store = ObjectStores.open(cluster.getWarehouse(), cluster.getEnvironment())) {
       assertThat(store.list("", "").join().objects()).extracting("key").isEqualTo(List.of("key"));
     }
+  }
+
+  @Test
+  void commitsThroughServersAndReportsOutage(@TempDir Path localWarehouse) throws Exception {
+    JsonNode status =
+        runner.runJson(
+            "cluster", "up", formatDirectoryOption(), "--storage-nodes=1", "--table-servers=1");
+    assertThat(status.get("iceberg_rest_endpoint").asText())
+        .startsWith(status.at("/nodes/1/http_endpoint").asText());
+    CommandRunner client =
+        new CommandRunner(
+            Json.MAPPER.convertValue(
+                status.get("environment"), new TypeReference<Map<String, String>>() {}));
+    Path rows = Files.writeString(directory.resolve("rows.csv"), "id\n7\n");
+    String[] append = {"append", "t", rows.toString(), "--writer-id=loader", "--batch=1"};
+    client.runText("create", "t", "--schema=id int");
+    assertThat(client.runJson(append).get("duplicate").asBoolean()).isFalse();
+
+    // The cluster's servers must not answer for another warehouse.
+    client.runFailure(2, "describe", "t", "--warehouse=" + localWarehouse);
+
+    runner.runText("cluster", "stop-node", "server-0", formatDirectoryOption());
+    assertThat(client.runJson(append).get("duplicate").asBoolean()).isTrue();
+    assertThat(client.runJson("query", "SELECT id FROM t").toString()).isEqualTo("[{\"id\":7}]");
+
+    runner.runText("cluster", "down", formatDirectoryOption());
+    client.runFailure(4, "describe", "t", "--timeout=1s");
   }
 
   @Test

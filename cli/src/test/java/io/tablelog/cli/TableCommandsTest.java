@@ -68,6 +68,9 @@ class TableCommandsTest {
     assertThat(runner.runJson("files", "t", "--version", "1")).isEmpty();
     assertThat(runner.runJson("files", "t", "--timestamp", "2999-01-01T00:00:00Z")).hasSize(3);
     assertThat(runner.runText("files", "t")).contains("partition", "tag=b");
+    assertThat(runner.runJson("files", "t", "--timestamp", "2999-01-01")).hasSize(3);
+    assertThat(runner.runFailure(2, "files", "t", "--timestamp", "yesterday"))
+        .contains("yesterday");
     runner.runFailure(2, "files", "t", "--version", "9");
     assertThat(runner.runFailure(2, "files", "t", "--where", "colour = 1")).contains("colour");
   }

@@ -39,6 +39,7 @@ class UsageTest {
         "cleanup",
         "verify",
         "server",
+        "storage-node",
         "cluster up",
         "cluster status",
         "cluster start-node",

@@ -22,7 +22,13 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "storage-node",
     description = "Run one node of the object-store simulator in the foreground.",
-    showDefaultValues = true)
+    showDefaultValues = true,
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    descriptionHeading = "%n",
+    optionListHeading = "%n",
+    footerHeading = "%nExamples:%n",
+    footer = "  tablelog storage-node --data-directory /tmp/storage --bucket tablelog")
 public final class StorageNodeCommand implements Callable<Integer> {
   /** Keeps an idle node small. The heap grows on demand, and is mostly bodies in transit. */
   private static final List<String> JVM_OPTIONS =

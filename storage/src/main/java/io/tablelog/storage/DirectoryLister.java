@@ -88,6 +88,9 @@ final class DirectoryLister {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directory))) {
       children.forEach(child -> keys.add(directory + child.getFileName()));
     } catch (NoSuchFileException | NotDirectoryException e) {
+      if (Files.isRegularFile(root)) {
+        throw e;
+      }
       return List.of();
     }
     keys.remove(DurableFileWriter.STAGING_DIRECTORY);

@@ -61,6 +61,7 @@ class LocalObjectStoreTest extends ObjectStoreContract {
   void reportsErrorWhenRootIsFile() throws IOException {
     Files.writeString(temporaryDirectory.resolve("store"), "not a directory");
     assertThat(getFailure(store.get("log/1")).isRetryable()).isFalse();
+    assertThat(getFailure(store.listDirectories("")).isRetryable()).isFalse();
   }
 
   /** Attempts every contended key and prints those that it created. */

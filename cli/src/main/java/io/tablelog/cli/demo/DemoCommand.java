@@ -53,8 +53,8 @@ public final class DemoCommand extends BaseCommand {
   @Override
   protected void runCommand() throws IOException, InterruptedException, ExecutionException {
     // The demo announces its faults itself, so the clients' warnings about them are noise.
-System.setProperty("org.slf4j.simpleLogger.log.io.tablelog.core.routing", "error");
-ClusterSettings settings =
+    System.setProperty("org.slf4j.simpleLogger.log.io.tablelog.core.routing", "error");
+    ClusterSettings settings =
         new ClusterSettings(
             STORAGE_NODE_COUNT,
             SERVER_COUNT,

@@ -2,6 +2,7 @@ package io.tablelog.cli.framework;
 
 import static picocli.CommandLine.ScopeType.INHERIT;
 
+import com.google.common.base.CharMatcher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,6 +14,8 @@ import picocli.CommandLine.Option;
 
 /** The options that are accepted before or after any subcommand, and their variables. */
 public final class GlobalOptions {
+  private static final CharMatcher SLASH = CharMatcher.is('/');
+
   private final Map<String, String> environment;
 
   @Option(
@@ -85,9 +88,21 @@ public final class GlobalOptions {
                     "No warehouse is configured: pass --warehouse or set TABLELOG_WAREHOUSE"));
   }
 
+  /** Returns the table servers. Those in the environment serve only the environment's warehouse. */
   public List<String> getServers() {
+    boolean warehouseOverridden =
+        warehouse != null
+            && findVariable("TABLELOG_WAREHOUSE")
+                .filter(
+                    variable ->
+                        !SLASH
+                            .trimTrailingFrom(variable)
+                            .equals(SLASH.trimTrailingFrom(requireWarehouse())))
+                .isPresent();
     String text =
-        Optional.ofNullable(servers).or(() -> findVariable("TABLELOG_SERVERS")).orElse("");
+        Optional.ofNullable(servers)
+            .or(() -> warehouseOverridden ? Optional.empty() : findVariable("TABLELOG_SERVERS"))
+            .orElse("");
     return Arrays.stream(text.split(","))
         .map(String::strip)
         .filter(address -> !address.isEmpty())

@@ -49,7 +49,7 @@ public final class CleanupCommand extends CatalogCommand {
     }
     printResult(
         result,
-        "%s %s, %s and %s (%s of data); %s. The oldest retained version is %d."
+        "%s %s, %s and %s (%s of data); %s. %s"
             .formatted(
                 dryRun ? "Would delete" : "Deleted",
                 formatCount(result.removedFileCount(), "removed file"),
@@ -57,6 +57,8 @@ public final class CleanupCommand extends CatalogCommand {
                 formatCount(result.checkpointPartCount(), "checkpoint part"),
                 formatByteCount(result.dataByteCount()),
                 formatCount(result.expiredLeaseCount(), "expired lease"),
-                result.oldestRetainedVersion()));
+                result.oldestRetainedVersion() == 0
+                    ? ""
+                    : " The oldest retained version is " + result.oldestRetainedVersion() + "."));
   }
 }

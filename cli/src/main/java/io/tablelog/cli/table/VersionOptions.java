@@ -1,10 +1,12 @@
 package io.tablelog.cli.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.core.schema.PrimitiveType.TIMESTAMP;
 
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import java.time.OffsetDateTime;
+import io.tablelog.core.schema.Value;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,8 +19,9 @@ public final class VersionOptions {
       names = "--timestamp",
       order = 41,
       paramLabel = "TIME",
-      description = "The version that was current at a time, such as 2025-01-31T12:00:00Z.")
-  private @Nullable OffsetDateTime timestamp;
+      description =
+          "The version that was current at a time, such as 2025-01-31T12:00:00 (UTC unless it has an offset).")
+  private @Nullable String timestamp;
 
   boolean isSpecified() {
     return version != null || timestamp != null;
@@ -30,7 +33,9 @@ public final class VersionOptions {
       checkArgument(timestamp == null, "--version excludes --timestamp");
       return table.getSnapshotAt(version);
     }
-    return timestamp != null ? table.getSnapshotAt(timestamp.toInstant()) : table.getSnapshot();
+    return timestamp != null
+        ? table.getSnapshotAt((Instant) Value.of(TIMESTAMP, timestamp).toObject(TIMESTAMP))
+        : table.getSnapshot();
   }
 
   /** Returns the selected version's number. An explicit one need not be retained any longer. */
