@@ -25,6 +25,7 @@
     <module>core</module>
     <module>protocol</module>
     <module>client</module>
+    <module>verification</module>
     <module>jobs</module>
     <module>data</module>
     <module>server</module>

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Functions of a checkpoint manifest. */
-final class Manifests {
+public final class Manifests {
   private Manifests() {}
 
   /** Returns whether the files and batches that were written are those that the log describes. */
@@ -16,7 +16,8 @@ final class Manifests {
         && manifest.getBatches().getDigest() == manifest.getHeader().getBatchDigest();
   }
 
-  static List<String> listPartKeys(CheckpointManifest manifest) {
+  /** Returns the keys of the parts that {@code manifest} uses. */
+  public static List<String> listPartKeys(CheckpointManifest manifest) {
     List<String> keys = new ArrayList<>(FileIndex.listPartKeys(manifest.getFiles()));
     keys.addAll(BatchRuns.listPartKeys(manifest.getBatches()));
     return keys;

@@ -1,17 +1,22 @@
 package io.tablelog.core.cleanup;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.CheckpointManifest;
+import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectInfo;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +40,14 @@ record CleanupContext(
     return committer
         .commit(CommitRequest.newBuilder().setTable(tableName).setRecord(record).build())
         .thenApply(CommitResponse::hasAccepted);
+  }
+
+  /** Reads a checkpoint's manifest. The result is empty if it is absent or corrupt. */
+  CompletableFuture<Optional<CheckpointManifest>> findManifest(CheckpointReference checkpoint) {
+    return Futures.recover(
+        engine.getParts().read(checkpoint.getManifest()).thenApply(CleanupContext::parseManifest),
+        DamagedPartException.class,
+        damage -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** Passes every file of {@code files} to {@code visitor}, on the background executor. */
@@ -70,5 +83,13 @@ record CleanupContext(
   static <T> CompletableFuture<Void> runInOrder(
       List<T> inputs, Function<T, CompletableFuture<Void>> operation) {
     return Futures.mapConcurrently(inputs, 1, operation).thenAccept(unused -> {});
+  }
+
+  private static Optional<CheckpointManifest> parseManifest(byte[] bytes) {
+    try {
+      return Optional.of(CheckpointManifest.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException malformed) {
+      return Optional.empty();
+    }
   }
 }

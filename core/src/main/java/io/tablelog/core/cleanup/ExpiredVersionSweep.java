@@ -2,16 +2,13 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.Retention;
 import io.tablelog.core.log.LogFile;
-import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,27 +114,16 @@ final class ExpiredVersionSweep {
 
   /** An absent manifest was processed by an earlier pass. Skipping one can only delete less. */
   private CompletableFuture<List<String>> readObsoleteKeys(PublishCheckpoint publication) {
-    return Futures.recover(
-        context
-            .engine()
-            .getParts()
-            .read(publication.getCheckpoint().getManifest())
-            .thenApply(ExpiredVersionSweep::parseObsoleteKeys),
-        DamagedPartException.class,
-        failure -> completedFuture(List.of()));
+    return context
+        .findManifest(publication.getCheckpoint())
+        .thenApply(
+            found ->
+                found.<List<String>>map(CheckpointManifest::getObsoleteKeysList).orElse(List.of()));
   }
 
   private CompletableFuture<Void> deleteParts(List<String> keys) {
     Map<String, Long> byteCountsByKey = new LinkedHashMap<>();
     keys.stream().filter(snapshot::isUnderClosedLease).forEach(key -> byteCountsByKey.put(key, 0L));
     return context.deleter().deleteObjects(ObjectDeleter.Kind.CHECKPOINT_PART, byteCountsByKey);
-  }
-
-  private static List<String> parseObsoleteKeys(byte[] manifest) {
-    try {
-      return CheckpointManifest.parseFrom(manifest).getObsoleteKeysList();
-    } catch (InvalidProtocolBufferException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 }

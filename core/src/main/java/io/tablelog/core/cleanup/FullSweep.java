@@ -8,10 +8,8 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.file.Upload;
-import io.tablelog.core.format.Lease;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -88,21 +86,12 @@ final class FullSweep {
   }
 
   /**
-   * Staged file lists are permanent, so a metadata object is an orphan only if no record consumed
-   * its upload. The log object that closed its lease says so. Ignoring the objects that earlier
-   * sweeps saw limits how far back the search for that log object goes.
+   * Staged file lists are permanent, so a metadata object is judged by the log object that closed
+   * its lease. Ignoring the objects that earlier sweeps saw limits how far back the search goes.
    */
   private CompletableFuture<Void> sweepMetadata(Instant modifiedAfter) {
     ListMultimap<Long, ObjectInfo> undecided =
         Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
-    long[] lastSequence = {snapshot.state().getSequence()};
-    Function<LogFile, CompletableFuture<Void>> sweepClosedLeases =
-        file ->
-            CleanupContext.runInOrder(
-                file.body().getClosedLeasesList(),
-                lease ->
-                    deleteMatches(
-                        undecided.removeAll(lease.getId()), key -> isUnconsumed(lease, key)));
     return visitClosedLeases(
             Upload.METADATA_PREFIX,
             (leaseId, objects) -> {
@@ -111,18 +100,31 @@ final class FullSweep {
                   .forEach(object -> undecided.put(leaseId, object));
               return completedFuture(null);
             })
-        .thenCompose(
-            unused ->
-                Futures.loop(
-                    () -> {
-                      long last = lastSequence[0];
-                      lastSequence[0] -= SEQUENCES_PER_SEARCH;
-                      return undecided.isEmpty() || last < 1
-                          ? completedFuture(false)
-                          : new GarbageChain(context.engine().getLog())
-                              .visitObjects(lastSequence[0] + 1, last, sweepClosedLeases)
-                              .thenApply(visited -> true);
-                    }));
+        .thenCompose(unused -> MetadataGarbage.load(context, snapshot))
+        .thenCompose(garbage -> deleteMetadata(undecided, garbage));
+  }
+
+  private CompletableFuture<Void> deleteMetadata(
+      ListMultimap<Long, ObjectInfo> undecided, MetadataGarbage garbage) {
+    long[] lastSequence = {snapshot.state().getSequence()};
+    Function<LogFile, CompletableFuture<Void>> sweepClosedLeases =
+        file ->
+            CleanupContext.runInOrder(
+                file.body().getClosedLeasesList(),
+                lease ->
+                    deleteMatches(
+                        undecided.removeAll(lease.getId()),
+                        key -> garbage.contains(key, lease, file)));
+    return Futures.loop(
+        () -> {
+          long last = lastSequence[0];
+          lastSequence[0] -= SEQUENCES_PER_SEARCH;
+          return undecided.isEmpty() || last < 1
+              ? completedFuture(false)
+              : new GarbageChain(context.engine().getLog())
+                  .visitObjects(lastSequence[0] + 1, last, sweepClosedLeases)
+                  .thenApply(visited -> true);
+        });
   }
 
   private CompletableFuture<Void> visitClosedLeases(
@@ -149,11 +151,5 @@ final class FullSweep {
     return context
         .deleter()
         .deleteOrphans(objects.stream().filter(object -> isGarbage.test(object.key())).toList());
-  }
-
-  private static boolean isUnconsumed(Lease lease, String key) {
-    return Upload.parse(key)
-        .filter(upload -> !ConsumedUploads.contains(lease, upload.number()))
-        .isPresent();
   }
 }

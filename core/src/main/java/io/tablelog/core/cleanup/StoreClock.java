@@ -46,12 +46,27 @@ final class StoreClock {
   }
 
   CompletableFuture<Boolean> isOld(long sequence, Duration age) {
-    return readModificationTime(LogFile.getKey(sequence))
+    return isOld(sequence, 1, age);
+  }
+
+  private CompletableFuture<Boolean> isOld(long sequence, long step, Duration age) {
+    return context
+        .engine()
+        .getStore()
+        .head(LogFile.getKey(sequence))
         .thenCompose(
-            storedTime -> {
+            object -> {
+              if (object.isEmpty()) {
+                return completedFuture(false);
+              }
+              Instant storedTime = object.get().lastModified();
               Instant localTime = context.scheduler().getWallTime();
               if (storedTime.isAfter(localTime.plus(MAX_SKEW))) {
-                throw new ClockSkewException(localTime, storedTime);
+                // If the clocks agree now, the store's was wrong then. A later object bounds the
+                // age.
+                return confirmedTime
+                    .get()
+                    .thenCompose(time -> isOld(sequence + step, 2 * step, age));
               }
               // S3 truncates modification times to seconds.
               Instant createdBy =

@@ -2,6 +2,7 @@ package io.tablelog.core.lease;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.message.Accepted;
@@ -31,6 +32,7 @@ public final class HeldLease {
 
   private static final Logger LOG = LoggerFactory.getLogger(HeldLease.class);
   private static final int CHECKS_PER_TIMEOUT = 16;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** A cleaner marks a lease at half of its timeout, so renewal starts well before that. */
   private static final double RENEWAL_FRACTION = 0.35;
@@ -160,13 +162,21 @@ public final class HeldLease {
     return endFuture;
   }
 
-  synchronized void scheduleCheck() {
+  void scheduleCheck() {
+    scheduleCheck(timeout.dividedBy(CHECKS_PER_TIMEOUT));
+  }
+
+  private synchronized void scheduleCheck(Duration delay) {
+    if (nextCheck != null) {
+      nextCheck.cancel();
+    }
     if (!ended) {
-      nextCheck = scheduler.schedule(timeout.dividedBy(CHECKS_PER_TIMEOUT), this::checkAge);
+      nextCheck = scheduler.schedule(delay, this::checkAge);
     }
   }
 
   private void checkAge() {
+    scheduleCheck();
     boolean startsRenewal;
     boolean isIdle;
     synchronized (this) {
@@ -180,13 +190,14 @@ public final class HeldLease {
       var unused =
           renew(RenewLease.newBuilder()).whenComplete((renewed, failure) -> finishRenewal(failure));
     }
-    scheduleCheck();
   }
 
   private synchronized void finishRenewal(@Nullable Throwable failure) {
     renewing = false;
     if (failure != null) {
       LOG.debug("Lease {} of table {} was not renewed", getId(), target.table(), failure);
+      // After an outage, the renewal must arrive within a cleaner's grace, which is seconds long.
+      scheduleCheck(Comparators.min(RETRY_DELAY, timeout.dividedBy(CHECKS_PER_TIMEOUT)));
     }
   }
 

@@ -1,0 +1,71 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.checkpoint.Manifests;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.CheckpointReference;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.state.ConsumedUploads;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides whether an object under a closed lease's metadata prefix is garbage. A checkpoint reuses
+ * only its predecessor's parts, so of those published before {@code retainedSequence}, only the
+ * objects of the last one are still needed.
+ *
+ * @param oldestCheckpointKeys those objects, or empty if their manifest is unreadable
+ */
+record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckpointKeys) {
+  static CompletableFuture<MetadataGarbage> load(CleanupContext context, CleanupSnapshot snapshot) {
+    long sequence = snapshot.retention().getSequence();
+    CompletableFuture<Optional<Set<String>>> keys =
+        sequence <= 1
+            ? completedFuture(Optional.empty())
+            : context
+                .engine()
+                .getLog()
+                .read(sequence - 1)
+                .thenCompose(file -> listKeys(context, file.body().getCheckpoint()));
+    return keys.thenApply(loaded -> new MetadataGarbage(sequence, loaded));
+  }
+
+  /** Returns whether {@code key} is garbage, given the log object that closed its {@code lease}. */
+  boolean contains(String key, Lease lease, LogFile closure) {
+    Optional<Upload> upload = Upload.parse(key);
+    if (upload.isEmpty()) {
+      return false;
+    }
+    if (!ConsumedUploads.contains(lease, upload.get().number())) {
+      return true;
+    }
+    boolean belongsToCheckpoint =
+        closure.body().getRecordsList().stream()
+            .map(record -> record.getPublishCheckpoint().getCheckpoint().getManifest().getKey())
+            .anyMatch(manifestKey -> Upload.parse(manifestKey).equals(upload));
+    return belongsToCheckpoint
+        && closure.getSequence() < retainedSequence
+        && oldestCheckpointKeys.filter(keys -> !keys.contains(key)).isPresent();
+  }
+
+  private static CompletableFuture<Optional<Set<String>>> listKeys(
+      CleanupContext context, CheckpointReference checkpoint) {
+    if (!checkpoint.hasManifest()) {
+      return completedFuture(Optional.empty());
+    }
+    return context
+        .findManifest(checkpoint)
+        .thenApply(
+            found ->
+                found.map(
+                    manifest -> {
+                      Set<String> keys = new HashSet<>(Manifests.listPartKeys(manifest));
+                      keys.add(checkpoint.getManifest().getKey());
+                      return keys;
+                    }));
+  }
+}

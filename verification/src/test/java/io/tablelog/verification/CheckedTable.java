@@ -1,0 +1,281 @@
+package io.tablelog.verification;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tablelog.client.Append;
+import io.tablelog.client.AsyncTable;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.CommitRefusedException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.client.ScanPlan;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.SourceIdMismatchException;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Value;
+import io.tablelog.storage.ObjectNotFoundException;
+import io.tablelog.verification.ReferenceModel.Intent;
+import io.tablelog.verification.ReferenceModel.Version;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A table handle whose every answer is checked against the reference model. */
+final class CheckedTable {
+  private static final int ID_FIELD = Row.DEFINITION.getSchema().getFields().get(0).id();
+  private static final int TAG_FIELD = Row.DEFINITION.getPartitionFieldIds().get(0);
+
+  final Cluster.Client client;
+  final AsyncTable table;
+  final long incarnation;
+  private final EventLoop loop;
+  private final ReferenceModel model;
+  private long highestVersion;
+
+  private CheckedTable(Cluster cluster, Cluster.Client client, AsyncTable table, Snapshot first) {
+    this.client = client;
+    this.table = table;
+    this.incarnation = first.getIncarnation();
+    this.loop = cluster.loop;
+    this.model = cluster.model;
+  }
+
+  static CompletableFuture<CheckedTable> load(Cluster cluster, Cluster.Client client) {
+    return client
+        .catalog()
+        .loadTable(Cluster.TABLE)
+        .thenCompose(
+            table ->
+                table
+                    .getSnapshot(Duration.ofDays(1))
+                    .thenApply(first -> new CheckedTable(cluster, client, table, first)));
+  }
+
+  /** Writes one file for each tag in {@code rows}. Some files have no statistics. */
+  CompletableFuture<List<DataFile>> writeFiles(FileAllocator allocator, List<Row> rows) {
+    return Futures.collect(
+        rows.stream()
+            .collect(Collectors.groupingBy(Row::tag, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .map(partition -> writeFile(allocator.allocatePath(), partition))
+            .toList());
+  }
+
+  /** Reads each file's rows. Fails with {@link ObjectNotFoundException} if one is missing. */
+  CompletableFuture<List<List<Row>>> readFiles(List<DataFile> files) {
+    return Futures.mapConcurrently(
+        files,
+        16,
+        file ->
+            table
+                .getObjectStore()
+                .get(file.getPath())
+                .thenApply(
+                    object ->
+                        Row.decodeRows(
+                            object
+                                .orElseThrow(() -> new ObjectNotFoundException(file.getPath()))
+                                .bytes())));
+  }
+
+  CompletableFuture<Committed> appendRows(BatchId batch, List<Row> rows) {
+    return prepareAppend(rows).thenCompose(append -> append.commit(batch));
+  }
+
+  /** An append whose files have been written. */
+  record PreparedAppend(CheckedTable owner, Append append, Intent intent, List<DataFile> files) {
+    CompletableFuture<Committed> commit(BatchId batch) {
+      return owner
+          .checkCommit(batch, intent, true, () -> append.commitAsync(batch))
+          .whenComplete((committed, failure) -> append.close());
+    }
+  }
+
+  CompletableFuture<PreparedAppend> prepareAppend(List<Row> rows) {
+    Intent intent =
+        model.createIntent(before -> Lists.newArrayList(Iterables.concat(before, rows)));
+    return table
+        .beginAppend()
+        .thenCompose(
+            append ->
+                writeFiles(append.getFileAllocator(), rows)
+                    .whenComplete(
+                        (files, failure) -> {
+                          if (failure != null) {
+                            append.close();
+                          }
+                        })
+                    .thenApply(
+                        files -> {
+                          append.addFiles(files);
+                          append.setOperation(intent.label);
+                          return new PreparedAppend(this, append, intent, files);
+                        }));
+  }
+
+  /**
+   * Sends a commit and checks its outcome. After an unknown outcome it may send it again.
+   *
+   * @param intent null if the entry does not carry a label
+   */
+  CompletableFuture<Committed> checkCommit(
+      BatchId batch, Intent intent, boolean isBlind, Supplier<CompletableFuture<Committed>> send) {
+    Version earlier = model.findBatch(incarnation, batch);
+    return send.get()
+        .thenApply(committed -> checkAcknowledgement(batch, intent, earlier, committed))
+        .exceptionallyCompose(
+            wrapped -> {
+              Throwable failure = Futures.unwrap(wrapped);
+              if (failure instanceof CommitOutcomeUnknownException && loop.drawChance(0.5)) {
+                Failures.checkExpected(loop, failure);
+                return checkCommit(batch, intent, isBlind, send);
+              }
+              if (failure instanceof CommitRefusedException refusal) {
+                checkRefusal(batch, intent, earlier, refusal);
+                loop.check(
+                    !isBlind || !(refusal instanceof CommitConflictException),
+                    "P4: a blind append was refused for a conflict",
+                    batch);
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  CompletableFuture<ScanPlan> planScan(RowFilter filter, Duration maxStaleness) {
+    long minimumVersion =
+        Math.max(
+            highestVersion,
+            model.findVersionAt(loop.getNanoTime() - maxStaleness.toNanos()).number());
+    return table
+        .planScan(filter.predicate(), maxStaleness)
+        .thenApply(
+            plan -> {
+              long version = plan.snapshot().getVersion();
+              loop.check(version >= minimumVersion, "P2: a read is stale", version, minimumVersion);
+              highestVersion = Math.max(highestVersion, version);
+              checkFiles(plan.snapshot(), filter, plan.files());
+              return plan;
+            });
+  }
+
+  /** Reads {@code version}, which must succeed unless that version has expired. */
+  CompletableFuture<Void> travelToVersion(RowFilter filter, long version) {
+    return Futures.recover(
+        table
+            .planScanAt(filter.predicate(), version)
+            .thenAccept(
+                plan -> {
+                  loop.check(plan.snapshot().getVersion() == version, "P2: wrong version", version);
+                  checkFiles(plan.snapshot(), filter, plan.files());
+                }),
+        VersionUnavailableException.class,
+        failure -> {
+          loop.check(
+              version < Math.max(incarnation, model.protection.getOldestRetainedVersion()),
+              "P5: a retained version is unavailable",
+              version);
+          return completedFuture(null);
+        });
+  }
+
+  CompletableFuture<Void> checkBatchLookup(BatchId batch) {
+    Version earlier = model.findBatch(incarnation, batch);
+    return table
+        .findBatch(batch)
+        .thenAccept(
+            found -> {
+              Version version = model.findBatch(incarnation, batch);
+              loop.check(
+                  found.isEmpty()
+                      ? earlier == null
+                      : version != null && version.number() == found.get().version(),
+                  "P3: a batch lookup is wrong",
+                  batch,
+                  found);
+            });
+  }
+
+  /** Checks that {@code files} belong to the snapshot's version and hold all matching rows. */
+  void checkFiles(Snapshot snapshot, RowFilter filter, List<DataFile> files) {
+    Version expected = model.getVersion(snapshot.getVersion());
+    Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPath));
+    loop.check(
+        paths.size() == files.size()
+            && expected.paths().containsAll(paths)
+            && expected.paths().stream()
+                .filter(path -> !paths.contains(path))
+                .flatMap(path -> model.getRows(path).stream())
+                .noneMatch(filter::matches)
+            && snapshot.getFileCount() == expected.paths().size()
+            && snapshot.getRowCount() == expected.rows().size()
+            && snapshot.getDefinitionVersion() == expected.definitionVersion(),
+        "P2: a read differs from its version",
+        snapshot.getVersion());
+  }
+
+  private Committed checkAcknowledgement(
+      BatchId batch, Intent intent, Version earlier, Committed committed) {
+    Version version = model.findBatch(incarnation, batch);
+    loop.check(version != null, "P1: an acknowledged commit is not in the log", batch, committed);
+    if (version != null) {
+      loop.check(
+          version.number() == committed.version() && version.batch().equals(batch),
+          "P3: an acknowledgement names another version or source id",
+          batch,
+          committed);
+      loop.check(
+          committed.duplicate() || (earlier == null && version.intent() == intent),
+          "P3: a duplicate was acknowledged as new",
+          batch);
+    }
+    highestVersion = Math.max(highestVersion, committed.version());
+    return committed;
+  }
+
+  private void checkRefusal(
+      BatchId batch, Intent intent, Version earlier, CommitRefusedException refusal) {
+    loop.trace(() -> client.node().name + " is refused: " + refusal);
+    if (refusal instanceof SourceIdMismatchException) {
+      Version version = model.findBatch(incarnation, batch);
+      loop.check(
+          version != null && !version.batch().equals(batch), "P3: false source mismatch", batch);
+    } else {
+      loop.check(earlier == null, "I4: a committed batch was refused", batch, refusal);
+    }
+    if (intent != null) {
+      loop.check(!intent.committed, "I4: a committed request was refused", batch, refusal);
+      intent.refused = true;
+    }
+  }
+
+  private CompletableFuture<DataFile> writeFile(String path, List<Row> rows) {
+    byte[] bytes = Row.encodeRows(rows);
+    DataFile.Builder file =
+        DataFile.builder()
+            .setPath(path)
+            .setByteCount(bytes.length)
+            .setRowCount(rows.size())
+            .addPartitionValue(TAG_FIELD, Value.ofString(rows.get(0).tag()));
+    if (loop.drawChance(0.9)) {
+      LongSummaryStatistics ids = rows.stream().mapToLong(Row::id).summaryStatistics();
+      file.addStatistics(
+          new ColumnStatistics(
+              ID_FIELD, 0, 0, Value.ofLong(ids.getMin()), Value.ofLong(ids.getMax())));
+    }
+    return table.getObjectStore().put(path, bytes).thenApply(unused -> file.build());
+  }
+}

@@ -1,0 +1,281 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import io.tablelog.client.Append;
+import io.tablelog.client.VersionExpiredException;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.verification.SimulatedStorage.Method;
+import io.tablelog.verification.SimulatedStorage.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a pass deletes, and what it costs. The protection model checks every deletion. */
+class CleanupTest extends ScenarioTest {
+  @Test
+  void deletesARemovedFileOnlyAfterTheRetentionPeriod() {
+    DataFile file = appendAndClose("a");
+    loop.advanceTime(Duration.ofDays(30));
+    long version = deleteRows("a").version();
+    loop.advanceTime(Duration.ofDays(7).minusMinutes(1));
+    assertThat(runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion()).isEqualTo(version - 1);
+    assertThat(exists(file)).isTrue();
+
+    loop.advanceTime(Duration.ofMinutes(2));
+    assertThat(runCleanup(CleanupOptions.DEFAULT))
+        .isEqualTo(
+            new CleanupResult(
+                false, version, 0, 1, 0, 0, file.getByteCount(), List.of(file.getPath())));
+  }
+
+  @Test
+  void writesNothingWhenThereIsNothingToDo() {
+    createGarbage();
+    runCleanup(NO_RETENTION);
+    appendRow(openTable(), "a");
+    runCleanup(NO_RETENTION);
+    Cluster.Client cleaner = startClient();
+    storage.requestCounts.clear();
+
+    loop.await(cleaner.runCleanup(NO_RETENTION));
+    loop.await(cleaner.runCleanup(CleanupOptions.DEFAULT));
+    assertThat(storage.requestCounts.elementSet()).containsExactly(Method.GET);
+  }
+
+  @Test
+  void reportsInADryRunWhatAPassThenDeletes() {
+    createGarbage();
+    cluster.checkpointObjectCount = Long.MAX_VALUE;
+    storage.requestCounts.clear();
+    CleanupResult expected = runCleanup(NO_RETENTION.withDryRun(true));
+    assertThat(storage.requestCounts).noneMatch(Method::isWrite);
+
+    CleanupResult actual = runCleanup(NO_RETENTION);
+    assertThat(actual)
+        .usingRecursiveComparison()
+        .ignoringFields("dryRun")
+        .ignoringCollectionOrder()
+        .isEqualTo(expected);
+    assertThat(
+            List.of(
+                actual.expiredLeaseCount(),
+                actual.removedFileCount(),
+                actual.orphanCount(),
+                actual.checkpointPartCount()))
+        .doesNotContain(0L);
+    assertThat(listGarbage()).isEmpty();
+  }
+
+  @Test
+  void resumesAfterAKillAtEachWrite() {
+    boolean finished = false;
+    for (int writeCount = 0; !finished; writeCount++) {
+      createGarbage();
+      Cluster.Client cleaner = startClient();
+      int[] remainingWriteCount = {writeCount};
+      storage.deliveryPolicy =
+          request -> {
+            if (request.method().isWrite() && remainingWriteCount[0]-- == 0) {
+              cleaner.node().crash();
+            }
+            return cleaner.node().isCrashed() ? Delivery.LOST_REQUEST : Delivery.NORMAL;
+          };
+      CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION);
+      loop.advanceTime(Duration.ofMinutes(1));
+      finished = pass.isDone();
+      storage.deliveryPolicy = request -> Delivery.NORMAL;
+      runCleanup(NO_RETENTION);
+      assertThat(listGarbage()).as("after %d writes", writeCount).isEmpty();
+    }
+  }
+
+  @Test
+  void defersARemovedFileUntilItsLeaseCloses() {
+    CheckedTable writer = openTable();
+    appendRow(writer, "a");
+    long restoredVersion = appendRow(writer, "b").version();
+    deleteRows("b");
+    loop.await(writer.table.restore(restoredVersion, createBatchId()));
+    deleteRows("a");
+    assertThat(runCleanup(NO_RETENTION).removedFileCount()).isZero();
+
+    loop.await(writer.client.catalog().close());
+    assertThat(runCleanup(NO_RETENTION).removedFileCount()).isEqualTo(1);
+    assertThat(listGarbage()).isEmpty();
+  }
+
+  @Test
+  void keepsAFileThatARestoreAddsWhileThePassIsPaused() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION);
+    pauseAtRequest(cleaner.node(), Request::createsLogObject, Delivery.LOST_REQUEST);
+    loop.await(openTable().table.restore(2, createBatchId()));
+    cleaner.node().resume();
+    Failures.ignoreExpected(loop, pass);
+
+    assertThat(runCleanup(NO_RETENTION).oldestRetainedVersion()).isEqualTo(4);
+    assertThat(exists(file)).isTrue();
+  }
+
+  @Test
+  void refusesARestoreThatTheRetentionDecisionPrecedes() {
+    appendAndClose("a");
+    deleteRows("a");
+    CheckedTable table = openTable();
+    CompletableFuture<?> restore = table.table.restore(2, createBatchId());
+    pauseAtRequest(table.client.node(), Request::createsLogObject, Delivery.NORMAL);
+    loop.advanceTime(Duration.ofSeconds(1));
+    assertThat(runCleanup(NO_RETENTION).removedFileCount()).isEqualTo(1);
+    table.client.node().resume();
+
+    assertFailure(restore, VersionExpiredException.class);
+  }
+
+  @Test
+  void deletesAFailedAttemptInACommittedUpload() {
+    CheckedTable writer = openTable();
+    Append append = loop.await(writer.table.beginAppend());
+    List<DataFile> abandoned =
+        loop.await(writer.writeFiles(append.getFileAllocator(), createRows("a")));
+    append.addFiles(loop.await(writer.writeFiles(append.getFileAllocator(), createRows("a"))));
+    loop.await(append.commitAsync(createBatchId()));
+    loop.await(writer.client.catalog().close());
+
+    assertThat(runCleanup(CleanupOptions.DEFAULT).sampleKeys())
+        .isEqualTo(Lists.transform(abandoned, DataFile::getPath));
+  }
+
+  @Test
+  void deletesADroppedIncarnationAfterTheRetentionPeriod() {
+    DataFile dropped = appendAndClose("a");
+    loop.await(startClient().catalog().dropTable(Cluster.TABLE));
+    createTable();
+    DataFile live = appendAndClose("a");
+    runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
+    assertThat(exists(dropped)).isTrue();
+
+    runCleanup(NO_RETENTION);
+    assertThat(List.of(exists(dropped), exists(live))).containsExactly(false, true);
+  }
+
+  @Test
+  void deletesNeitherImportedFilesNorForeignKeys() {
+    DataFile imported =
+        appendAndClose("a").toBuilder().setPath("memory:///outside/f").setRowCount(0).build();
+    List<String> keys =
+        List.of("outside/f", "t/data/1/notes.txt", "t/data/x/1/f", "t/metadata/1/f");
+    keys.forEach(key -> storage.objects.put(key, new byte[0]).join());
+    CheckedTable table = openTable();
+    loop.await(table.table.importFiles("memory:///outside", List.of(imported), createBatchId()));
+    loop.await(table.table.restore(1, createBatchId()));
+
+    assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).countDeletedObjects()).isEqualTo(1);
+    assertThat(storage.listKeys("")).containsAll(keys);
+  }
+
+  @Test
+  void findsLateUploadsInTheWeeklyFullSweep() {
+    appendAndClose("a");
+    runCleanup(CleanupOptions.DEFAULT);
+    List<String> lateKeys =
+        List.of("data/1/1/late.parquet", "data/1/2/late.parquet", "metadata/1/3/late");
+    lateKeys.forEach(key -> storage.objects.put(StoredTable.PREFIX + key, new byte[0]).join());
+    appendAndClose("a");
+    assertThat(runCleanup(NO_RETENTION).orphanCount()).isZero();
+
+    loop.advanceTime(Duration.ofDays(8));
+    appendAndClose("a");
+    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactlyInAnyOrderElementsOf(lateKeys);
+  }
+
+  @Test
+  void deletesNoLiveFileWhenItsVersionExpiresDuringAFullSweep() {
+    cluster.partByteCount = 128;
+    List<DataFile> oldFiles = List.of(appendAndClose("a"), appendAndClose("b"));
+    loop.await(startClient().getEngine().writeCheckpoint());
+    runCleanup(NO_RETENTION);
+    List<String> checkpointKeys = model.protection.getCheckpointKeys();
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION.withFullSweep(true));
+    pauseAtRequest(
+        cleaner.node(),
+        request -> request.key().endsWith(checkpointKeys.get(1)),
+        Delivery.LOST_REQUEST);
+    // The pause falls between two attempts of the request, so that it is repeated afterwards.
+    CheckedTable writer = openTable();
+    while (storage.listKeys(StoredTable.PREFIX).contains(checkpointKeys.get(1))) {
+      appendRow(writer, "a");
+      loop.await(writer.client.getEngine().writeCheckpoint());
+      runCleanup(NO_RETENTION);
+    }
+    cleaner.node().resume();
+    Failures.ignoreExpected(loop, pass);
+
+    assertThat(oldFiles).allMatch(this::exists);
+  }
+
+  @Test
+  void stopsAtAnUnreadableFileList() {
+    cluster.partByteCount = 128;
+    appendAndClose("a");
+    List<String> earlierKeys = storage.listKeys(StoredTable.PREFIX + "metadata/");
+    deleteRows("a");
+    List<String> stagedKeys = new ArrayList<>(storage.listKeys(StoredTable.PREFIX + "metadata/"));
+    stagedKeys.removeAll(earlierKeys);
+    String key = StoredTable.PREFIX + "metadata/" + stagedKeys.get(0);
+    byte[] original = storage.objects.get(key).join().orElseThrow().bytes();
+    storage.objects.delete(List.of(key)).join();
+    storage.requestCounts.clear();
+
+    assertThatThrownBy(() -> runCleanup(CleanupOptions.DEFAULT.withFullSweep(true)))
+        .hasMessageContaining(StoredTable.removePrefix(key) + " is damaged");
+    assertThat(storage.requestCounts).doesNotContain(Method.DELETE);
+    storage.objects.put(key, original).join();
+  }
+
+  @Test
+  void sendsRequestsInProportionToTheGarbageAndNotTheTable() {
+    cluster.checkpointObjectCount = 128;
+    List<Integer> requestCounts = new ArrayList<>();
+    for (int appendCount : List.of(100, 2000)) {
+      CheckedTable writer = openTable();
+      for (int index = 0; index < appendCount; index++) {
+        appendRow(writer, "old");
+      }
+      loop.await(writer.client.catalog().close());
+      runCleanup(NO_RETENTION);
+      appendAndClose("a");
+      deleteRows("a");
+      Cluster.Client cleaner = startClient();
+      loop.await(cleaner.getEngine().confirmHead());
+      storage.requestCounts.clear();
+      assertThat(loop.await(cleaner.runCleanup(NO_RETENTION)).removedFileCount()).isEqualTo(1);
+      assertThat(storage.requestCounts.count(Method.LIST)).isLessThanOrEqualTo(6);
+      requestCounts.add(storage.requestCounts.size());
+    }
+
+    assertThat(requestCounts.get(1)).isLessThan(2 * requestCounts.get(0));
+  }
+
+  /** Leaves a removed file, a superseded checkpoint, and an orphan under an abandoned lease. */
+  private void createGarbage() {
+    CheckedTable table = openTable();
+    for (int index = 0; index < 2; index++) {
+      appendAndClose("a");
+      loop.await(table.client.getEngine().writeCheckpoint());
+    }
+    deleteRows("a");
+    loop.await(table.prepareAppend(createRows("b")));
+    table.client.node().crash();
+    loop.advanceTime(Duration.ofMinutes(11));
+  }
+}

@@ -1,0 +1,100 @@
+package io.tablelog.verification;
+
+import io.tablelog.client.AsyncCatalog;
+import io.tablelog.client.ClientSettings;
+import io.tablelog.core.cleanup.Cleaner;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.routing.RoutingSettings;
+import io.tablelog.core.routing.ServerRouter;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The storage, the servers and the clients of one table, and the model that checks them. */
+final class Cluster {
+  static final String TABLE = "t";
+
+  record Server(Node node, EnginePool engines) {}
+
+  /**
+   * A client process.
+   *
+   * @param engines its own engines
+   * @param service where its requests go: to the servers, or to {@code engines}
+   */
+  record Client(Node node, EnginePool engines, TableService service, AsyncCatalog catalog) {
+    TableEngine getEngine() {
+      return engines.getEngine(TABLE);
+    }
+
+    CompletableFuture<CleanupResult> runCleanup(CleanupOptions options) {
+      return Cleaner.runPass(getEngine(), service, TABLE, node, options);
+    }
+  }
+
+  final EventLoop loop;
+  final SimulatedStorage storage;
+  final ReferenceModel model;
+  final Map<String, Server> servers = new TreeMap<>();
+  Supplier<Delivery> networkPolicy = () -> Delivery.NORMAL;
+
+  // These settings apply to the processes that start later.
+  Duration leaseTimeout = Duration.ofMinutes(10);
+  long checkpointObjectCount = 16;
+  long cacheByteCount = 16 << 20;
+  int partByteCount = 2048;
+
+  Cluster(long seed) {
+    loop = new EventLoop(seed);
+    storage = new SimulatedStorage(loop);
+    model = new ReferenceModel(loop, storage);
+  }
+
+  /** Starts a server with empty caches, which replaces any earlier one at {@code address}. */
+  Server startServer(String address) {
+    Node node = new Node(loop, address);
+    Server server = new Server(node, createEngines(node, address));
+    servers.put(address, server);
+    return server;
+  }
+
+  /** Starts a client with empty caches. It commits directly if no server is in use or reachable. */
+  Client startClient(String name, boolean usesServers) {
+    Node node = new Node(loop, name);
+    EnginePool engines = createEngines(node, "");
+    Supplier<TableService> services = () -> engines;
+    if (usesServers && !servers.isEmpty()) {
+      Map<String, SimulatedConnection> connections = new TreeMap<>();
+      for (String address : servers.keySet()) {
+        connections.put(address, new SimulatedConnection(this, node, address));
+      }
+      services =
+          new ServerRouter(node, connections, services, RoutingSettings.DEFAULT)::createService;
+    }
+    AsyncCatalog catalog =
+        new AsyncCatalog(
+            node,
+            new StorageClient(storage, node),
+            services,
+            new ClientSettings(name, leaseTimeout, ClientSettings.DEFAULT_REQUEST_TIMEOUT),
+            new PartCache(cacheByteCount, partByteCount));
+    return new Client(node, engines, services.get(), catalog);
+  }
+
+  private EnginePool createEngines(Node node, String address) {
+    EngineSettings settings =
+        EngineSettings.createDefault()
+            .withServerAddress(address)
+            .withCacheByteCount(cacheByteCount)
+            .withCheckpointInterval(checkpointObjectCount, Long.MAX_VALUE);
+    return new EnginePool(new StorageClient(storage, node), node, settings, partByteCount);
+  }
+}

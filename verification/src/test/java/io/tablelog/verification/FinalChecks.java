@@ -1,0 +1,82 @@
+package io.tablelog.verification;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.engine.Verification;
+import io.tablelog.verification.ReferenceModel.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** Checks, after the faults have stopped, that new processes make progress and lose nothing. */
+record FinalChecks(Simulation simulation, boolean hasDamagedCheckpoint) {
+  private static final int SAMPLE_COUNT = 6;
+  private static final List<Row> ROWS = List.of(new Row(0, "a", 0));
+
+  void runChecks() {
+    Cluster cluster = simulation.cluster;
+    // Lets requests that are still in flight or in a retry end.
+    cluster.loop.advanceTime(Duration.ofSeconds(40));
+    try {
+      checkProgress(cluster);
+      checkGarbage(cluster);
+    } catch (CompletionException failure) {
+      throw new AssertionError("progress: an operation failed without faults", failure.getCause());
+    }
+  }
+
+  private void checkProgress(Cluster cluster) {
+    EventLoop loop = cluster.loop;
+    Cluster.Client client = cluster.startClient("final", loop.drawChance(0.5));
+    if (cluster.model.getHead().incarnation() == 0) {
+      loop.await(client.catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+    }
+    CheckedTable table = loop.await(CheckedTable.load(cluster, client));
+    long head = loop.await(table.appendRows(BatchId.of("final", 0), ROWS)).version();
+    loop.await(table.planScan(RowFilter.ALL, Duration.ZERO));
+    long oldest = Math.max(table.incarnation, cluster.model.protection.getOldestRetainedVersion());
+    loop.await(table.travelToVersion(RowFilter.ALL, oldest));
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      Version version = cluster.model.getVersion(loop.random.nextLong(table.incarnation, head) + 1);
+      if (!version.batch().isGenerated()) {
+        loop.await(table.appendRows(version.batch(), ROWS));
+      }
+    }
+    Verification verification = loop.await(client.getEngine().verify());
+    loop.check(
+        verification.problems().stream()
+            .allMatch(problem -> hasDamagedCheckpoint && problem.contains("checkpoint is damaged")),
+        "verify reports problems",
+        verification.problems());
+    loop.await(client.catalog().close());
+    client.node().crash();
+  }
+
+  /** Checks that cleanup closes every abandoned lease and leaves only protected objects. */
+  private void checkGarbage(Cluster cluster) {
+    EventLoop loop = cluster.loop;
+    ProtectionModel protection = cluster.model.protection;
+    simulation.listLiveNodes().forEach(Node::crash);
+    protection.minimumRetention = Duration.ZERO;
+    cluster.checkpointObjectCount = Long.MAX_VALUE;
+
+    CleanupOptions options =
+        CleanupOptions.DEFAULT
+            .withRetention(Duration.ZERO)
+            .withFullSweep(simulation.settings.mayNeedFullSweep());
+    Cluster.Client cleaner = cluster.startClient("final-cleaner", false);
+    // A lease that a wrong clock stamped takes one pass to mark and a later one to close.
+    for (int pass = 0; pass < 2; pass++) {
+      loop.advanceTime(Duration.ofHours(2));
+      loop.await(cleaner.runCleanup(options.withFullSweep(options.fullSweep() && pass == 1)));
+    }
+    loop.check(protection.countOpenLeases() == 0, "progress: abandoned leases are still open");
+    for (String key : cluster.storage.listKeys(StoredTable.PREFIX)) {
+      // The parts that only a damaged manifest lists cannot be found.
+      boolean mayLeak = hasDamagedCheckpoint && key.startsWith("metadata/");
+      loop.check(
+          mayLeak || !protection.findProtector(key).isEmpty(), "progress: garbage remains", key);
+    }
+    loop.advanceTime(Duration.ZERO);
+  }
+}

@@ -1,0 +1,127 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.client.LeaseClosedException;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.ClockSkewException;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.storage.StorageException;
+import io.tablelog.verification.SimulatedStorage.Method;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lease protects a running job, whatever one clock says. The lease timeout is 10 minutes. */
+class LeaseExpiryTest extends ScenarioTest {
+  private final RewriteJob.Plan merge =
+      RewriteJob.Plan.createMerge(RowFilter.matchTag("a"), new Row(1, "a", 0));
+
+  @Test
+  void protectsTheOutputsAndInputsOfA40MinuteMerge() {
+    DataFile unreadFile = appendAndClose("b");
+    RewriteJob job = prepareRewrite(openTable(), merge);
+    deleteRows("b");
+    for (int minute = 0; minute < 40; minute++) {
+      loop.advanceTime(Duration.ofMinutes(1));
+      runCleanup(NO_RETENTION.withFullSweep(true));
+    }
+    assertThat(exists(unreadFile)).as("a file of the pinned version").isTrue();
+    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+  }
+
+  @Test
+  void refusesAMergeWhoseLeaseExpiredDuringAPause() {
+    CheckedTable table = openTable();
+    RewriteJob job = prepareRewrite(table, merge);
+    table.client.node().pause();
+    loop.advanceTime(Duration.ofMinutes(20));
+
+    CleanupResult result = runCleanup(CleanupOptions.DEFAULT);
+    assertThat(result.expiredLeaseCount()).isEqualTo(1);
+    assertThat(result.sampleKeys()).containsExactly(job.getOutputs().get(0).getPath());
+    table.client.node().resume();
+    assertFailure(job.commit(createBatchId(), 0), LeaseClosedException.class);
+  }
+
+  @Test
+  void keepsALeaseThatIsRenewedDuringTheGrace() {
+    CheckedTable table = openTable();
+    RewriteJob job = prepareRewrite(table, merge);
+    table.client.node().pause();
+    loop.advanceTime(Duration.ofMinutes(20));
+    loop.schedule(Duration.ofSeconds(15), table.client.node()::resume);
+
+    assertThat(runCleanup(NO_RETENTION).expiredLeaseCount()).isZero();
+    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+  }
+
+  /** The outage ends at many points of the holder's retry cycle. */
+  @Test
+  void expiresNothingAfterAnOutageLongerThanTheTimeout() {
+    RewriteJob job = prepareRewrite(openTable(), merge);
+    for (int seconds = 0; seconds < 180; seconds += 7) {
+      storage.unavailable = true;
+      loop.advanceTime(Duration.ofMinutes(20).plusSeconds(seconds));
+      storage.unavailable = false;
+      assertThat(runCleanup(NO_RETENTION).expiredLeaseCount()).isZero();
+      loop.advanceTime(Duration.ofMinutes(1));
+    }
+    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+  }
+
+  @Test
+  void stopsTheGraceWhenTheStoreRefusesWrites() {
+    CheckedTable table = openTable();
+    prepareRewrite(table, merge);
+    table.client.node().crash();
+    loop.advanceTime(Duration.ofMinutes(20));
+    CompletableFuture<CleanupResult> pass = startClient().runCleanup(CleanupOptions.DEFAULT);
+    loop.advanceTime(Duration.ofSeconds(3));
+    storage.deliveryPolicy =
+        request -> request.method() == Method.PUT ? Delivery.LOST_REQUEST : Delivery.NORMAL;
+
+    assertFailure(pass, StorageException.class);
+    assertThat(model.protection.countOpenLeases()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30, -30})
+  void stopsWhenItsOwnClockIsWrong(long errorDays) {
+    prepareRewrite(openTable(), merge);
+    Cluster.Client cleaner = startClient();
+    cleaner.node().clockOffset = Duration.ofDays(errorDays);
+    long sequence = model.getSequence();
+
+    assertFailure(cleaner.runCleanup(CleanupOptions.DEFAULT), ClockSkewException.class);
+    assertThat(model.getSequence()).isEqualTo(sequence);
+  }
+
+  @Test
+  void keepsALeaseThatTheStoreStampedInThePast() {
+    storage.clockOffset = Duration.ofDays(-1);
+    RewriteJob job = prepareRewrite(openTable(), merge);
+    storage.clockOffset = Duration.ZERO;
+    for (int minute = 0; minute < 15; minute++) {
+      assertThat(runCleanup(CleanupOptions.DEFAULT).expiredLeaseCount()).isZero();
+      loop.advanceTime(Duration.ofMinutes(1));
+    }
+    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+  }
+
+  @Test
+  void expiresALeaseThatTheStoreStampedInTheFuture() {
+    storage.clockOffset = Duration.ofDays(400);
+    CheckedTable table = openTable();
+    prepareRewrite(table, merge);
+    table.client.node().crash();
+    storage.clockOffset = Duration.ZERO;
+    appendAndClose("b");
+    loop.advanceTime(Duration.ofMinutes(11));
+
+    assertThat(runCleanup(CleanupOptions.DEFAULT).expiredLeaseCount()).isEqualTo(1);
+  }
+}

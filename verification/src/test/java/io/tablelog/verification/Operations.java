@@ -1,0 +1,240 @@
+package io.tablelog.verification;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Change;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.verification.ReferenceModel.Intent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The operations that a worker draws from, with random arguments. */
+final class Operations {
+  enum Kind {
+    APPEND(10),
+    APPEND_UNDER_DURABLE_LEASE(1),
+    MERGE(3),
+    DELETE(1),
+    SUMMARIZE(2),
+    COMPACT(3),
+    REMOVE_FILE(1),
+    RESTORE(1),
+    PLAN(5),
+    TIME_TRAVEL(2),
+    READ_CHANGES(1),
+    FIND_BATCH(1),
+    ALTER(1),
+    CHECKPOINT(1),
+    DROP(1);
+
+    final int weight;
+
+    Kind(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  private static final List<String> TAGS = List.of("a", "b", "c", "d");
+  private static final int ID_COUNT = 40;
+
+  private final Cluster cluster;
+  private final EventLoop loop;
+  private final Duration tick;
+  private final CheckedTable table;
+
+  Operations(Cluster cluster, Duration tick, CheckedTable table) {
+    this.cluster = cluster;
+    this.loop = cluster.loop;
+    this.tick = tick;
+    this.table = table;
+  }
+
+  CompletableFuture<?> runOperation(Kind kind, BatchId batch) {
+    return switch (kind) {
+      case APPEND -> table.appendRows(batch, drawRows());
+      case APPEND_UNDER_DURABLE_LEASE -> appendUnderDurableLease(batch);
+      case MERGE -> rewriteRows(RewriteJob.Plan.createMerge(drawFilter(), drawRow()), batch);
+      case DELETE -> rewriteRows(RewriteJob.Plan.createDeletion(drawFilter()), batch);
+      case SUMMARIZE ->
+          rewriteRows(RewriteJob.Plan.createSummary(drawFilter(), drawId(), drawTag()), batch);
+      case COMPACT ->
+          rewriteRows(RewriteJob.Plan.createCompaction(RowFilter.matchTag(drawTag())), batch);
+      case REMOVE_FILE -> removePlannedFile(batch);
+      case RESTORE -> restoreVersion(batch);
+      case PLAN ->
+          table.planScan(
+              drawFilter(),
+              loop.drawElement(
+                  List.of(Duration.ZERO, Duration.ofSeconds(1), tick.multipliedBy(100))));
+      case TIME_TRAVEL -> table.travelToVersion(drawFilter(), drawVersion());
+      case READ_CHANGES -> readChanges();
+      case FIND_BATCH -> table.checkBatchLookup(batch);
+      case ALTER -> alterTable();
+      case CHECKPOINT -> table.client.getEngine().writeCheckpoint();
+      case DROP ->
+          loop.drawChance(0.3)
+              ? table.client.catalog().dropTable(Cluster.TABLE)
+              : completedFuture(null);
+    };
+  }
+
+  private CompletableFuture<?> rewriteRows(RewriteJob.Plan plan, BatchId batch) {
+    // With the long tick, the longest of these is a 40-minute merge.
+    Duration runTime =
+        tick.multipliedBy(loop.drawElement(List.of(0L, 0L, 0L, 0L, 1L, 1L, 2L, 20L)));
+    return RewriteJob.begin(cluster, table, plan)
+        .thenCompose(
+            job ->
+                runSometimes(() -> job.transaction.declare(plan.filter().predicate()))
+                    .thenCompose(unused -> job.computeOutputs())
+                    .thenCompose(unused -> table.client.node().delay(runTime))
+                    .thenCompose(unused -> runSometimes(job::advance))
+                    .thenCompose(unused -> runSometimes(job.transaction::checkConflicts))
+                    .thenCompose(unused -> job.commit(batch, loop.random.nextInt(3)))
+                    .whenComplete(
+                        (committed, failure) ->
+                            Futures.observe(job.transaction.close(), closed -> {}, ignored -> {})));
+  }
+
+  /** Commits the files twice. Under another batch id, the second commit must be refused. */
+  private CompletableFuture<?> appendUnderDurableLease(BatchId batch) {
+    BatchId otherBatch = BatchId.of("once-" + table.client.node().createUniqueId(), 0);
+    return table
+        .table
+        .openLease(cluster.leaseTimeout.multipliedBy(2))
+        .thenCompose(
+            lease ->
+                table
+                    .writeFiles(lease.createFileAllocator(), drawRows())
+                    .whenComplete((files, failure) -> lease.close()))
+        .thenCompose(
+            files ->
+                table
+                    .client
+                    .node()
+                    .delay(loop.drawDuration(tick.multipliedBy(loop.drawChance(0.2) ? 15 : 1)))
+                    .thenCompose(unused -> commitFiles(files, batch))
+                    .thenCompose(unused -> commitFiles(files, otherBatch)));
+  }
+
+  private CompletableFuture<?> commitFiles(List<DataFile> files, BatchId batch) {
+    return table.checkCommit(batch, null, true, () -> table.table.commitFiles(files, batch));
+  }
+
+  /** Removes a file that an earlier plan returned, and that may be gone by now. */
+  private CompletableFuture<?> removePlannedFile(BatchId batch) {
+    return table
+        .planScan(RowFilter.ALL, Duration.ZERO)
+        .thenCombine(
+            table.client.node().delay(tick.multipliedBy(2)), (plan, unused) -> plan.files())
+        .thenCompose(
+            files ->
+                files.isEmpty()
+                    ? completedFuture(null)
+                    : removeFile(loop.drawElement(files), batch).thenAccept(unused -> {}));
+  }
+
+  private CompletableFuture<?> removeFile(DataFile file, BatchId batch) {
+    Intent intent =
+        cluster.model.createIntent(
+            rows -> {
+              List<Row> result = new ArrayList<>(rows);
+              cluster.model.getRows(file.getPath()).forEach(result::remove);
+              return result;
+            });
+    return table
+        .table
+        .beginTransaction()
+        .thenCompose(
+            transaction -> {
+              transaction.removeFiles(List.of(file));
+              transaction.setOperation(intent.label);
+              return table
+                  .checkCommit(batch, intent, false, () -> transaction.commit(batch))
+                  .whenComplete(
+                      (committed, failure) ->
+                          Futures.observe(transaction.close(), closed -> {}, ignored -> {}));
+            });
+  }
+
+  private CompletableFuture<?> restoreVersion(BatchId batch) {
+    long version = drawVersion();
+    return table.checkCommit(batch, null, false, () -> table.table.restore(version, batch));
+  }
+
+  /** Checks that a page of the change feed leads from one version's files to another's. */
+  private CompletableFuture<?> readChanges() {
+    long afterVersion = drawVersion();
+    return table
+        .table
+        .getSnapshot(Duration.ZERO)
+        .thenCompose(
+            head ->
+                table.table.readChanges(afterVersion, head.getVersion(), Predicates.alwaysTrue()))
+        .thenAccept(
+            page -> {
+              Set<String> paths = new HashSet<>(cluster.model.getVersion(afterVersion).paths());
+              for (Change change : page.items()) {
+                Lists.transform(change.removedFiles(), DataFile::getPath).forEach(paths::remove);
+                paths.addAll(Lists.transform(change.addedFiles(), DataFile::getPath));
+              }
+              loop.check(
+                  paths.equals(cluster.model.getVersion(page.throughVersion()).paths()),
+                  "P2: the change feed differs from the versions",
+                  afterVersion);
+            });
+  }
+
+  private CompletableFuture<?> alterTable() {
+    String column = "c" + table.client.node().createUniqueId();
+    return table.table.alter(List.of(SchemaChange.addColumn(column, PrimitiveType.INT)));
+  }
+
+  private CompletableFuture<Void> runSometimes(Supplier<CompletableFuture<Void>> step) {
+    return loop.drawChance(0.2) ? step.get() : completedFuture(null);
+  }
+
+  /** Draws a recent version, which is often at or just below the oldest retained one. */
+  private long drawVersion() {
+    long head = cluster.model.getHead().number();
+    long oldest =
+        Math.max(table.incarnation, cluster.model.protection.getOldestRetainedVersion() - 1);
+    return loop.random.nextLong(
+        oldest, (loop.drawChance(0.5) ? Math.min(head, oldest + 2) : head) + 1);
+  }
+
+  private RowFilter drawFilter() {
+    long firstId = drawId();
+    RowFilter ids = RowFilter.matchIds(firstId, firstId + loop.random.nextInt(8));
+    RowFilter tag = RowFilter.matchTag(drawTag());
+    return loop.drawElement(List.of(RowFilter.ALL, ids, tag, tag, tag.intersect(ids)));
+  }
+
+  private List<Row> drawRows() {
+    return Stream.generate(this::drawRow).limit(loop.random.nextInt(1, 5)).toList();
+  }
+
+  private Row drawRow() {
+    return new Row(drawId(), drawTag(), loop.random.nextInt(1000));
+  }
+
+  private long drawId() {
+    return loop.random.nextInt(ID_COUNT);
+  }
+
+  private String drawTag() {
+    return loop.drawElement(TAGS);
+  }
+}

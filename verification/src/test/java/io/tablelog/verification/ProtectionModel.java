@@ -1,0 +1,193 @@
+package io.tablelog.verification;
+
+import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.format.Retention;
+import io.tablelog.verification.ReferenceModel.Version;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Tracks leases, retention and metadata in use, and checks every decision and every deletion. */
+final class ProtectionModel {
+  private static final class Lease {
+    long timeoutNanos;
+    long pinnedVersion = Long.MAX_VALUE;
+    long renewedNanos;
+  }
+
+  /** No cleaner may expire a version sooner than this after it was superseded. */
+  Duration minimumRetention = Duration.ZERO;
+
+  /** The part of its timeout for which a lease must have gone unrenewed before it is expired. */
+  double minimumLeaseAgeRatio = 1;
+
+  private final EventLoop loop;
+  private final StoredTable stored;
+  private final List<Version> versions;
+  private final Map<Long, Lease> openLeases = new HashMap<>();
+  private final Set<String> stagedKeys = new HashSet<>();
+
+  /** For each checkpoint object, the log object that superseded its last checkpoint. */
+  private final Map<String, Long> supersedingSequences = new HashMap<>();
+
+  private List<String> checkpointKeys = List.of();
+  private Retention retention = Retention.getDefaultInstance();
+  private long lastLeaseId;
+
+  ProtectionModel(EventLoop loop, StoredTable stored, List<Version> versions) {
+    this.loop = loop;
+    this.stored = stored;
+    this.versions = versions;
+  }
+
+  long getOldestRetainedVersion() {
+    return Math.max(1, retention.getVersion());
+  }
+
+  int countOpenLeases() {
+    return openLeases.size();
+  }
+
+  /** Returns the keys of the current checkpoint, the manifest first. */
+  List<String> getCheckpointKeys() {
+    return checkpointKeys;
+  }
+
+  void applyRecord(long sequence, LogRecord record) {
+    switch (record.getKindCase()) {
+      case ENTRY -> applyEntry(record.getEntry());
+      case OPEN_LEASE -> openLease(record.getOpenLease());
+      case RENEW_LEASE -> renewLease(record.getRenewLease().getLeaseId());
+      case CLOSE_LEASE -> closeLease(record.getCloseLease());
+      case PUBLISH_CHECKPOINT -> publishCheckpoint(sequence, record.getPublishCheckpoint());
+      case RETAIN -> applyRetention(record.getRetain());
+      default -> {}
+    }
+  }
+
+  void checkAddition(String path) {
+    if (path.startsWith("data/")) {
+      renewLease(parseLeaseId(path));
+    }
+  }
+
+  void checkDeletion(String key) {
+    loop.trace(() -> "delete " + key);
+    String protector = findProtector(key);
+    loop.check(protector.isEmpty(), "P5: a deleted object is protected by " + protector, key);
+  }
+
+  /** Returns what protects {@code key} from deletion, or the empty string for garbage. */
+  String findProtector(String key) {
+    if (!key.startsWith("data/") && !key.startsWith("metadata/")) {
+      return "the protocol";
+    }
+    long leaseId = parseLeaseId(key);
+    if (leaseId > lastLeaseId || openLeases.containsKey(leaseId)) {
+      return "an open lease";
+    }
+    if (stagedKeys.contains(key)) {
+      return "a log entry";
+    }
+    if (supersedingSequences.getOrDefault(key, -1L) >= retention.getSequence()) {
+      return "the checkpoint of a retained version";
+    }
+    return versions.subList((int) retention.getVersion(), versions.size()).stream()
+            .anyMatch(version -> version.paths().contains(key))
+        ? "a retained version"
+        : "";
+  }
+
+  private void applyEntry(Entry entry) {
+    DataChange change = entry.getData();
+    for (FileSet files : List.of(change.getAdded(), change.getRemoved())) {
+      files.getPartsList().forEach(part -> stagedKeys.add(part.getKey()));
+      files.getPartsList().forEach(part -> renewLease(parseLeaseId(part.getKey())));
+    }
+    if (change.getKind() == DataChange.Kind.RESTORE) {
+      loop.check(
+          change.getRestoredVersion() >= retention.getVersion(),
+          "I11: an expired version was restored",
+          change.getRestoredVersion());
+    }
+    if (change.getTransactionLeaseId() != 0) {
+      renewLease(change.getTransactionLeaseId());
+      openLeases.remove(change.getTransactionLeaseId());
+    }
+    if (entry.hasDrop()) {
+      openLeases.clear();
+    }
+  }
+
+  private void openLease(OpenLease open) {
+    Lease lease = new Lease();
+    lease.timeoutNanos = Duration.ofMillis(open.getTimeoutMs()).toNanos();
+    lease.renewedNanos = loop.getNanoTime();
+    if (open.getPinsVersion()) {
+      lease.pinnedVersion = versions.size() - 1L;
+    }
+    openLeases.put(++lastLeaseId, lease);
+  }
+
+  private void renewLease(long leaseId) {
+    Lease lease = openLeases.get(leaseId);
+    loop.check(lease != null, "I10: a record uses a closed lease", leaseId);
+    if (lease != null) {
+      lease.renewedNanos = loop.getNanoTime();
+    }
+  }
+
+  private void closeLease(CloseLease close) {
+    Lease lease = openLeases.remove(close.getLeaseId());
+    loop.check(lease != null, "I10: a lease was closed twice", close.getLeaseId());
+    if (lease != null && close.hasExpiredRenewalCount()) {
+      loop.check(
+          loop.getNanoTime() - lease.renewedNanos >= lease.timeoutNanos * minimumLeaseAgeRatio,
+          "P5: a lease was expired before its timeout",
+          close.getLeaseId());
+    }
+  }
+
+  private void publishCheckpoint(long sequence, PublishCheckpoint publication) {
+    checkpointKeys.forEach(key -> supersedingSequences.put(key, sequence));
+    checkpointKeys = stored.listCheckpointKeys(publication.getCheckpoint());
+    for (String key : checkpointKeys) {
+      Long superseding = supersedingSequences.put(key, Long.MAX_VALUE);
+      loop.check(
+          superseding == null || superseding == sequence,
+          "I9: a checkpoint uses a part of a superseded one",
+          key);
+    }
+    long leaseId = parseLeaseId(checkpointKeys.get(0));
+    renewLease(leaseId);
+    openLeases.remove(leaseId);
+  }
+
+  private void applyRetention(Retention decision) {
+    long version = decision.getVersion();
+    loop.check(version > retention.getVersion(), "I12: retention moved backward", version);
+    loop.check(
+        openLeases.values().stream().allMatch(lease -> lease.pinnedVersion >= version),
+        "P5: retention passed a pinned version",
+        version);
+    loop.check(
+        loop.getNanoTime() - versions.get((int) version).commitNanos()
+            >= minimumRetention.toNanos(),
+        "P5: a version was expired before the retention period",
+        version);
+    retention = decision;
+  }
+
+  private static long parseLeaseId(String key) {
+    return Long.parseLong(key.split("/")[1]);
+  }
+}

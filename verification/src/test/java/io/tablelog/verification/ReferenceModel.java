@@ -1,0 +1,194 @@
+package io.tablelog.verification;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tablelog.client.BatchId;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.log.LogFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * The table as plain collections. It sees each log object at the instant of its creation, runs each
+ * commit's transaction serially on the rows, and checks that the commit's files hold the result.
+ */
+final class ReferenceModel {
+  /** One committed version. {@code batch} is null for version 0. */
+  record Version(
+      long number,
+      long commitNanos,
+      long incarnation,
+      long definitionVersion,
+      Set<String> paths,
+      List<Row> rows,
+      BatchId batch,
+      Intent intent) {}
+
+  /** What one commit request means. Its label travels in the entry's {@code operation}. */
+  static final class Intent {
+    final String label;
+    final UnaryOperator<List<Row>> transaction;
+    boolean refused;
+    boolean committed;
+
+    private Intent(String label, UnaryOperator<List<Row>> transaction) {
+      this.label = label;
+      this.transaction = transaction;
+    }
+  }
+
+  private record BatchKey(long incarnation, String writerId, long batchNumber) {}
+
+  final ProtectionModel protection;
+  private final EventLoop loop;
+  private final StoredTable stored;
+  private final List<Version> versions =
+      Lists.newArrayList(new Version(0, 0, 0, 0, Set.of(), List.of(), null, null));
+  private final Map<BatchKey, Version> versionsByBatch = new HashMap<>();
+  private final Map<String, Intent> intents = new HashMap<>();
+  private final Map<String, List<Row>> rowsByPath = new HashMap<>();
+  private long sequence;
+
+  ReferenceModel(EventLoop loop, SimulatedStorage storage) {
+    this.loop = loop;
+    this.stored = new StoredTable(storage);
+    this.protection = new ProtectionModel(loop, stored, versions);
+    storage.creationListener = this::handleCreation;
+    storage.deletionListener = key -> protection.checkDeletion(StoredTable.removePrefix(key));
+  }
+
+  /** Registers a transaction, which maps all rows of the table to the rows after it. */
+  Intent createIntent(UnaryOperator<List<Row>> transaction) {
+    Intent intent = new Intent("intent-" + intents.size(), transaction);
+    intents.put(intent.label, intent);
+    return intent;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  Version getHead() {
+    return Iterables.getLast(versions);
+  }
+
+  Version getVersion(long number) {
+    loop.check(number < versions.size(), "P2: the version is not in the log", number);
+    return versions.get((int) Math.min(number, versions.size() - 1));
+  }
+
+  Version findVersionAt(long nanoTime) {
+    return Iterables.find(
+        Lists.reverse(versions), version -> version.commitNanos() <= nanoTime, versions.get(0));
+  }
+
+  /** Returns the version that holds the batch, or null. */
+  Version findBatch(long incarnation, BatchId batch) {
+    return versionsByBatch.get(new BatchKey(incarnation, batch.writerId(), batch.batchNumber()));
+  }
+
+  List<Row> getRows(String path) {
+    return rowsByPath.get(path);
+  }
+
+  private void handleCreation(String fullKey) {
+    String key = StoredTable.removePrefix(fullKey);
+    if (!key.startsWith("log/")) {
+      return;
+    }
+    loop.check(key.equals(LogFile.getKey(++sequence)), "I1: the log has a hole or a repeat", key);
+    try {
+      for (LogRecord record : stored.readLogObject(sequence).body().getRecordsList()) {
+        loop.trace(() -> "log " + sequence + ": " + StoredTable.describeRecord(record));
+        if (record.hasEntry()) {
+          applyEntry(record.getEntry());
+        }
+        protection.applyRecord(sequence, record);
+      }
+    } catch (RuntimeException failure) {
+      loop.reportViolation("P1: log object " + sequence + " names unreadable metadata", failure);
+    }
+  }
+
+  private void applyEntry(Entry entry) {
+    Version before = getHead();
+    long number = before.number() + 1;
+    loop.check(entry.getVersion() == number, "P1: versions are not dense", entry.getVersion());
+    Intent intent = intents.get(entry.getOperation());
+    if (intent != null) {
+      loop.check(!intent.refused, "I4: a refused request was committed", intent.label);
+      intent.committed = true;
+    }
+    loop.check(
+        entry.hasCreate()
+            ? before.incarnation() == 0
+            : entry.getBatch().getIncarnation() == before.incarnation(),
+        "I2: the entry belongs to another incarnation",
+        number);
+    Set<String> paths = new HashSet<>(entry.hasDrop() ? Set.of() : before.paths());
+    List<Row> rows = entry.hasDrop() ? List.of() : before.rows();
+    if (entry.hasData()) {
+      rows = applyDataChange(entry.getData(), intent, paths);
+    }
+    BatchId batch =
+        new BatchId(
+            entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId());
+    Version version =
+        new Version(
+            number,
+            loop.getNanoTime(),
+            entry.hasCreate() ? number : entry.hasDrop() ? 0 : before.incarnation(),
+            entry.hasData() ? before.definitionVersion() : number,
+            paths,
+            rows,
+            batch,
+            intent);
+    versions.add(version);
+    BatchKey key =
+        new BatchKey(entry.getBatch().getIncarnation(), batch.writerId(), batch.batchNumber());
+    loop.check(versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);
+  }
+
+  /** Updates {@code paths}, and returns the rows that a serial execution gives. */
+  private List<Row> applyDataChange(DataChange change, Intent intent, Set<String> paths) {
+    boolean restores = change.getKind() == DataChange.Kind.RESTORE;
+    for (DataFile file : stored.readFiles(change.getRemoved())) {
+      loop.check(paths.remove(file.getPath()), "I11: a removed file is not live", file.getPath());
+    }
+    List<Row> addedRows = new ArrayList<>();
+    for (DataFile file : stored.readFiles(change.getAdded())) {
+      String path = file.getPath();
+      List<Row> rows = stored.readRows(path);
+      loop.check(rows != null, "P5: an added file does not exist", path);
+      boolean isNew = rowsByPath.put(path, rows) == null;
+      loop.check(paths.add(path) && (isNew || restores), "I11: a path was added twice", path);
+      if (!restores) {
+        protection.checkAddition(path);
+      }
+      addedRows.addAll(rows);
+    }
+    List<Row> expectedRows;
+    if (restores) {
+      expectedRows = getVersion(change.getRestoredVersion()).rows();
+    } else if (intent != null) {
+      expectedRows = intent.transaction.apply(getHead().rows());
+    } else {
+      expectedRows = Lists.newArrayList(Iterables.concat(getHead().rows(), addedRows));
+    }
+    loop.check(
+        HashMultiset.create(Iterables.concat(Iterables.transform(paths, rowsByPath::get)))
+            .equals(HashMultiset.create(expectedRows)),
+        "P4: the rows differ from those of a serial execution",
+        versions.size());
+    return expectedRows;
+  }
+}

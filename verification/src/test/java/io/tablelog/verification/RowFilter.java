@@ -1,0 +1,28 @@
+package io.tablelog.verification;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import java.util.function.Function;
+
+/** A predicate for the product, and the same condition on rows for the model. */
+record RowFilter(Predicate predicate, Function<Row, Boolean> condition) {
+  static final RowFilter ALL = new RowFilter(Predicates.alwaysTrue(), row -> true);
+
+  static RowFilter matchTag(String tag) {
+    return new RowFilter(Predicates.equal("tag", tag), row -> row.tag().equals(tag));
+  }
+
+  static RowFilter matchIds(long first, long last) {
+    return new RowFilter(
+        Predicates.between("id", first, last), row -> row.id() >= first && row.id() <= last);
+  }
+
+  RowFilter intersect(RowFilter other) {
+    return new RowFilter(
+        Predicates.and(predicate, other.predicate), row -> matches(row) && other.matches(row));
+  }
+
+  boolean matches(Row row) {
+    return condition.apply(row);
+  }
+}

@@ -1,0 +1,128 @@
+package io.tablelog.verification;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ListPage;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.StorageException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** An object store with latency, a clock of its own and injected faults. */
+final class SimulatedStorage {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  enum Method {
+    GET,
+    LIST,
+    PUT,
+    CREATE,
+    DELETE;
+
+    boolean isWrite() {
+      return this != GET && this != LIST;
+    }
+  }
+
+  record Request(Node node, Method method, String key) {
+    boolean createsLogObject() {
+      return method == Method.CREATE && key.contains("/log/");
+    }
+  }
+
+  /** The stored objects, without latency, faults or listeners. */
+  final MemoryObjectStore objects = new MemoryObjectStore(this::getTime);
+
+  final Multiset<Method> requestCounts = HashMultiset.create();
+  Function<Request, Delivery> deliveryPolicy = request -> Delivery.NORMAL;
+
+  /** Receives the effect of each held request, and runs it when it chooses. */
+  Consumer<Runnable> heldRequestListener = effect -> {};
+
+  Consumer<String> creationListener = key -> {};
+  Consumer<String> deletionListener = key -> {};
+  Duration clockOffset = Duration.ZERO;
+  boolean unavailable;
+  boolean ignoresCreateCondition;
+
+  private final EventLoop loop;
+
+  SimulatedStorage(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Returns all keys under {@code prefix}, without it. */
+  List<String> listKeys(String prefix) {
+    List<String> keys = new ArrayList<>();
+    String lastKey = "";
+    ListPage page;
+    do {
+      page = objects.list(prefix, lastKey).join();
+      for (ObjectInfo object : page.objects()) {
+        lastKey = object.key();
+        keys.add(lastKey.substring(prefix.length()));
+      }
+    } while (page.truncated());
+    return keys;
+  }
+
+  /** Sends {@code request}, whose {@code effect} returns a completed future. */
+  <T> CompletableFuture<T> send(Request request, Supplier<CompletableFuture<T>> effect) {
+    requestCounts.add(request.method());
+    Node node = request.node();
+    Delivery delivery =
+        unavailable || node.cutOffFromStorage
+            ? Delivery.LOST_REQUEST
+            : deliveryPolicy.apply(request);
+    CompletableFuture<T> response = new CompletableFuture<>();
+    Runnable unansweredEffect = () -> Futures.observe(effect.get(), value -> {}, failure -> {});
+    switch (delivery) {
+      case NORMAL, DUPLICATED, SLOW_RESPONSE ->
+          loop.schedule(
+              drawLatency(request), () -> answerRequest(request, delivery, effect, response));
+      case LOST_RESPONSE -> loop.schedule(drawLatency(request), unansweredEffect);
+      case HELD -> heldRequestListener.accept(unansweredEffect);
+      case LOST_REQUEST -> {}
+    }
+    if (delivery == Delivery.LOST_REQUEST
+        || delivery == Delivery.LOST_RESPONSE
+        || delivery == Delivery.HELD) {
+      node.schedule(
+          loop.drawChance(0.5) ? TIMEOUT : drawLatency(request),
+          () -> response.completeExceptionally(new StorageException("Injected " + delivery, true)));
+    }
+    return response;
+  }
+
+  private <T> void answerRequest(
+      Request request,
+      Delivery delivery,
+      Supplier<CompletableFuture<T>> effect,
+      CompletableFuture<T> response) {
+    CompletableFuture<T> first = effect.get();
+    CompletableFuture<T> result = delivery == Delivery.DUPLICATED ? effect.get() : first;
+    request
+        .node()
+        .schedule(
+            delivery == Delivery.SLOW_RESPONSE ? loop.drawDuration(TIMEOUT) : drawLatency(request),
+            () -> Futures.observe(result, response::complete, response::completeExceptionally));
+  }
+
+  /** Returns the latency of one direction. */
+  private Duration drawLatency(Request request) {
+    long medianNanos = request.method() == Method.GET ? 12_000_000 : 30_000_000;
+    return Duration.ofNanos(loop.random.nextLong(2 * medianNanos));
+  }
+
+  private Instant getTime() {
+    return loop.getTrueTime().plus(clockOffset);
+  }
+}

@@ -1,0 +1,152 @@
+package io.tablelog.verification;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** One seeded run: servers, workers and cleaners under faults, and then the final checks. */
+final class Simulation {
+  private static final Duration TRIGGER_JITTER = Duration.ofMillis(300);
+
+  final Cluster cluster;
+  final SimulationSettings settings;
+
+  /** How often each kind of event occurred, to show that the seeds reach them. */
+  final Multiset<String> statistics = TreeMultiset.create();
+
+  private final EventLoop loop;
+  private final FaultInjector faults;
+
+  /** For each process, the action that starts another with the same role. */
+  private final Map<Node, Runnable> starters = new LinkedHashMap<>();
+
+  private final List<Node> busyClients = new ArrayList<>();
+  private boolean running = true;
+
+  Simulation(long seed) {
+    cluster = new Cluster(seed);
+    loop = cluster.loop;
+    settings = SimulationSettings.draw(loop);
+    faults = new FaultInjector(this);
+    cluster.leaseTimeout = settings.tick().multipliedBy(5);
+    cluster.checkpointObjectCount = loop.drawElement(List.of(6L, 16L, 64L));
+    cluster.cacheByteCount = loop.drawElement(List.of(16_000L, 200_000L, 16_000_000L));
+    cluster.partByteCount = loop.drawElement(List.of(256, 2048, 1 << 20));
+    cluster.model.protection.minimumRetention = settings.retention();
+  }
+
+  /** Runs to the end, or throws an {@link AssertionError} that names the broken invariant. */
+  Simulation run() {
+    loop.trace(settings::toString);
+    for (int index = 0; index < settings.serverCount(); index++) {
+      startServer("server-" + index);
+    }
+    for (int index = 0; index < settings.workerCount(); index++) {
+      Worker.Job job = new Worker.Job("writer-" + index);
+      startClient(job.writerId, client -> new Worker(this, client, job)::runStep);
+    }
+    for (int index = 0; index < settings.cleanerCount(); index++) {
+      startClient("cleaner-" + index, client -> () -> runCleanup(client));
+    }
+    faults.start();
+    loop.advanceTime(settings.tick().multipliedBy(settings.tickCount()));
+    running = false;
+    faults.stop();
+    loop.runUntil(
+        () -> busyClients.stream().allMatch(Node::isCrashed),
+        settings.tick().multipliedBy(25).plusMinutes(5));
+    new FinalChecks(this, faults.hasDamagedCheckpoint()).runChecks();
+    statistics.add("versions", (int) cluster.model.getHead().number());
+    return this;
+  }
+
+  List<Node> listLiveNodes() {
+    return starters.keySet().stream().filter(node -> !node.isCrashed()).toList();
+  }
+
+  /** Starts a process with the role of {@code crashed}. */
+  void replaceProcess(Node crashed) {
+    Runnable starter = starters.remove(crashed);
+    if (starter != null) {
+      starter.run();
+    }
+  }
+
+  /** Starts a second process for a paused client, as a job scheduler does. Both continue. */
+  void duplicateProcess(Node paused) {
+    if (busyClients.contains(paused) && starters.size() < 14) {
+      starters.get(paused).run();
+    }
+  }
+
+  private void startServer(String address) {
+    registerNode(cluster.startServer(address).node(), () -> startServer(address));
+  }
+
+  private void startClient(
+      String name, Function<Cluster.Client, Supplier<CompletableFuture<Void>>> role) {
+    Cluster.Client client = cluster.startClient(name, !loop.drawChance(settings.directRatio()));
+    Node node = client.node();
+    Supplier<CompletableFuture<Void>> step = role.apply(client);
+    registerNode(node, () -> startClient(name, role));
+    busyClients.add(node);
+    Futures.observe(
+        Futures.loop(() -> waitForTick(node).thenCompose(unused -> runStep(step))),
+        unused -> busyClients.remove(node),
+        failure -> loop.reportViolation("the simulation failed", failure));
+  }
+
+  private CompletableFuture<Boolean> runStep(Supplier<CompletableFuture<Void>> step) {
+    if (!running) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return Futures.call(step)
+        .handle(
+            (unused, failure) -> {
+              if (failure != null) {
+                statistics.add(Futures.unwrap(failure).getClass().getSimpleName());
+                Failures.checkExpected(loop, failure);
+              }
+              return true;
+            });
+  }
+
+  private CompletableFuture<Void> runCleanup(Cluster.Client client) {
+    CleanupOptions options =
+        CleanupOptions.DEFAULT
+            .withRetention(settings.retention())
+            .withFullSweep(loop.drawChance(0.1));
+    if (loop.drawChance(0.4)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return client
+        .node()
+        .delay(loop.drawDuration(Duration.ofSeconds(1)))
+        .thenCompose(unused -> client.runCleanup(options))
+        .thenAccept(
+            result -> {
+              statistics.add("deleted objects", (int) result.countDeletedObjects());
+              statistics.add("expired leases", (int) result.expiredLeaseCount());
+            });
+  }
+
+  private CompletableFuture<Void> waitForTick(Node node) {
+    long tickNanos = settings.tick().toNanos();
+    return node.delay(
+        loop.drawDuration(TRIGGER_JITTER).plusNanos(tickNanos - loop.getNanoTime() % tickNanos));
+  }
+
+  private void registerNode(Node node, Runnable starter) {
+    node.stepListener = faults::handleStep;
+    starters.put(node, starter);
+  }
+}

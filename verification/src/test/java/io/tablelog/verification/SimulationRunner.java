@@ -1,0 +1,51 @@
+package io.tablelog.verification;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** Runs a range of seeds on all cores. Arguments: the first seed and the number of seeds. */
+public final class SimulationRunner {
+  private static final int REPORTED_FAILURE_COUNT = 15;
+
+  private SimulationRunner() {}
+
+  public static void main(String[] arguments) {
+    long firstSeed = Long.parseLong(arguments[0]);
+    long seedCount = Long.parseLong(arguments[1]);
+    Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+    Multiset<String> statistics = ConcurrentHashMultiset.create();
+    AtomicLong eventCount = new AtomicLong();
+    AtomicLong traceHash = new AtomicLong();
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                Simulation simulation = new Simulation(seed).run();
+                statistics.addAll(simulation.statistics);
+                eventCount.addAndGet(simulation.cluster.loop.getEventCount());
+                traceHash.addAndGet(simulation.cluster.loop.getTraceHash());
+              } catch (AssertionError | RuntimeException failure) {
+                failures.put(seed, failure);
+              }
+            });
+    failures.entrySet().stream()
+        .limit(REPORTED_FAILURE_COUNT)
+        .forEach(
+            entry ->
+                System.out.printf("seed %d: %s%n", entry.getKey(), entry.getValue().getMessage()));
+    if (seedCount == 1) {
+      failures.values().forEach(Throwable::printStackTrace);
+    }
+    System.out.println(TreeMultiset.create(statistics));
+    System.out.printf(
+        "%d of %d seeds failed; events=%d traceHash=%016x%n",
+        failures.size(), seedCount, eventCount.get(), traceHash.get());
+    System.exit(failures.isEmpty() ? 0 : 1);
+  }
+}

@@ -1,0 +1,65 @@
+package io.tablelog.verification;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The shape of one simulation. Each seed turns off a different subset of the operations and faults,
+ * which finds more than having all of them on at once.
+ *
+ * @param tick the interval of the workers' aligned triggers, and the unit of all other durations
+ * @param operations the operations to draw from, each repeated by its weight
+ * @param directRatio the share of processes that do not use the servers
+ * @param requestFaultRatio the share of storage and server requests that get a fault
+ * @param stepFaultRatio the chance that a process pauses or crashes before any one task
+ */
+record SimulationSettings(
+    Duration tick,
+    int tickCount,
+    int serverCount,
+    int workerCount,
+    int cleanerCount,
+    double directRatio,
+    Duration retention,
+    List<Operations.Kind> operations,
+    List<FaultInjector.Kind> faults,
+    double requestFaultRatio,
+    double stepFaultRatio) {
+
+  static SimulationSettings draw(EventLoop loop) {
+    Duration tick = loop.drawChance(0.25) ? Duration.ofMinutes(2) : Duration.ofSeconds(3);
+    List<Operations.Kind> operations = new ArrayList<>();
+    for (Operations.Kind kind : Operations.Kind.values()) {
+      if (kind == Operations.Kind.APPEND
+          || loop.drawChance(kind == Operations.Kind.DROP ? 0.2 : 0.7)) {
+        operations.addAll(Collections.nCopies(kind.weight, kind));
+      }
+    }
+    boolean hasFaults = loop.drawChance(0.9);
+    return new SimulationSettings(
+        tick,
+        loop.random.nextInt(10, 30),
+        loop.random.nextInt(4),
+        loop.random.nextInt(2, 6),
+        loop.random.nextInt(1, 3),
+        loop.drawElement(List.of(0.0, 0.0, 0.3)),
+        tick.multipliedBy(loop.drawElement(List.of(0L, 1L, 4L))),
+        operations,
+        List.of(FaultInjector.Kind.values()).stream()
+            .filter(kind -> hasFaults && loop.drawChance(0.5))
+            .toList(),
+        hasFaults ? loop.drawElement(List.of(0.0, 0.003, 0.02, 0.1)) : 0,
+        hasFaults ? loop.drawElement(List.of(0.0, 0.0003, 0.002)) : 0);
+  }
+
+  /** Returns whether an upload can outlast its lease, or cleaners can race. */
+  boolean mayNeedFullSweep() {
+    return cleanerCount > 1
+        || operations.contains(Operations.Kind.DROP)
+        || !faults.isEmpty()
+        || requestFaultRatio > 0
+        || stepFaultRatio > 0;
+  }
+}

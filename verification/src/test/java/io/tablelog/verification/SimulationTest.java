@@ -1,0 +1,56 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 600;
+
+  @Test
+  void keepsThePromisesOnFixedSeeds() {
+    Multiset<String> statistics = TreeMultiset.create();
+    LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> runSeed(seed).statistics)
+        .toList()
+        .forEach(statistics::addAll);
+    assertThat(statistics)
+        .contains(
+            "deleted objects",
+            "expired leases",
+            "CommitConflictException",
+            "CommitOutcomeUnknownException",
+            "LeaseClosedException",
+            "TableDroppedException",
+            "VersionExpiredException");
+  }
+
+  /** Each of these seeds once failed. journal/simulation.md says why. */
+  @ParameterizedTest
+  @ValueSource(longs = {933, 1337, 1824})
+  void keepsThePromisesOnSeedsThatFailed(long seed) {
+    assertThat(runSeed(seed).cluster.model.getHead().number()).isPositive();
+  }
+
+  @Test
+  void repeatsTheSameEventsForTheSameSeed() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(runSeed(seed).cluster.loop.getTraceHash())
+          .isEqualTo(runSeed(seed).cluster.loop.getTraceHash());
+    }
+  }
+
+  private static Simulation runSeed(long seed) {
+    try {
+      return new Simulation(seed).run();
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tablelog.verification;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.TableDroppedException;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A process that runs one random operation on each tick, under one writer id. */
+final class Worker {
+  /** What a job's scheduler remembers across the processes that run it. */
+  static final class Job {
+    final String writerId;
+    long batchNumber;
+
+    Job(String writerId) {
+      this.writerId = writerId;
+    }
+  }
+
+  private final Simulation simulation;
+  private final EventLoop loop;
+  private final Cluster.Client client;
+  private final Job job;
+  private CheckedTable table;
+  private boolean repeatsBatch = true;
+
+  Worker(Simulation simulation, Cluster.Client client, Job job) {
+    this.simulation = simulation;
+    this.loop = simulation.cluster.loop;
+    this.client = client;
+    this.job = job;
+  }
+
+  CompletableFuture<Void> runStep() {
+    return loadTable()
+        .thenCompose(
+            loaded -> {
+              table = loaded;
+              Operations.Kind kind = loop.drawElement(simulation.settings.operations());
+              BatchId batch = drawBatch();
+              loop.trace(() -> client.node().name + " starts " + kind + " " + batch);
+              return new Operations(simulation.cluster, simulation.settings.tick(), loaded)
+                  .runOperation(kind, batch)
+                  .thenCompose(unused -> readAfterOperation());
+            })
+        .whenComplete(
+            (unused, failure) -> {
+              Throwable cause = failure == null ? null : Futures.unwrap(failure);
+              if (cause instanceof TableNotFoundException
+                  || cause instanceof TableDroppedException) {
+                table = null;
+              }
+            });
+  }
+
+  /** A stale read right after a commit would show a version that goes backward. */
+  private CompletableFuture<Void> readAfterOperation() {
+    return loop.drawChance(0.15)
+        ? table.planScan(RowFilter.ALL, Duration.ofHours(1)).thenAccept(plan -> {})
+        : completedFuture(null);
+  }
+
+  private CompletableFuture<CheckedTable> loadTable() {
+    if (table != null) {
+      return completedFuture(table);
+    }
+    return Futures.recover(
+        CheckedTable.load(simulation.cluster, client),
+        TableNotFoundException.class,
+        missing ->
+            client
+                .catalog()
+                .createTable(Cluster.TABLE, Row.DEFINITION)
+                .thenCompose(created -> CheckedTable.load(simulation.cluster, client)));
+  }
+
+  /** A new process repeats the last batch. Numbers have gaps, and older ones recur. */
+  private BatchId drawBatch() {
+    long number;
+    if (repeatsBatch) {
+      number = job.batchNumber;
+    } else if (loop.drawChance(0.25)) {
+      number = Math.max(0, job.batchNumber - loop.random.nextInt(loop.drawChance(0.7) ? 4 : 30));
+    } else {
+      job.batchNumber += loop.random.nextInt(1, 3);
+      number = job.batchNumber;
+    }
+    repeatsBatch = false;
+    return BatchId.of(job.writerId, number).withSourceId(loop.drawChance(0.05) ? "other" : "usual");
+  }
+}
