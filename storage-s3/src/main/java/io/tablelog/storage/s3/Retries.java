@@ -8,7 +8,10 @@ import java.util.function.Supplier;
 /** Retries idempotent blocking operations with exponential backoff and jitter. */
 final class Retries {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MIN_ATTEMPTS = 3;
+
+  /** A lost response costs a whole request timeout, so time alone would allow too few attempts. */
+  private static final int MIN_ATTEMPTS = 8;
+
   private static final long INITIAL_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 

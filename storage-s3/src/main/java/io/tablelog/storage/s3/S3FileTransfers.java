@@ -19,7 +19,7 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 final class S3FileTransfers {
   private static final int MIN_PART_BYTES = 8 << 20;
   private static final int MAX_PART_COUNT = 10_000;
-  private static final int MAX_UPLOAD_ATTEMPTS = 5;
+  private static final int MAX_UPLOAD_ATTEMPTS = 8;
 
   private final S3Transport transport;
 
