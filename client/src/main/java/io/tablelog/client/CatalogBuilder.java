@@ -10,6 +10,7 @@ import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.protocol.Wire;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.nio.file.Path;
@@ -153,11 +154,15 @@ public final class CatalogBuilder {
                 : owner,
             leaseTimeout,
             requestTimeout);
+    ObjectStore store = openStore();
     Map<String, GrpcConnection> connections = new LinkedHashMap<>();
     for (String server : servers) {
-      connections.put(server, new GrpcConnection(server, getSecurity(), clientScheduler));
+      connections.put(
+          server,
+          new GrpcConnection(
+              server, Wire.identifyWarehouse(store), getSecurity(), clientScheduler));
     }
-    ObjectStore store = openStore();
+
     boolean ownsStore = objectStore == null;
     LocalEngines engines = new LocalEngines(store, clientScheduler);
     Supplier<TableService> services =

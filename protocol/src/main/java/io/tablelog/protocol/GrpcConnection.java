@@ -27,6 +27,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.service.ServiceException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   private static final int READ_CHANNEL_COUNT = 2;
 
   private final ConnectionSecurity security;
+  private final byte[] warehouse;
 
   /** Separate from the read channels, so that no commit or ping queues behind a large plan. */
   private final Supplier<ManagedChannel> commitChannel;
@@ -56,16 +58,18 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   private volatile boolean closed;
 
   /**
-   * Creates a client of {@code address}, which is {@code HOST:PORT}. Futures complete on {@code
-   * executor}.
+   * Creates a client of {@code address}, which is {@code HOST:PORT}. The server must have the same
+   * {@code warehouse}, from {@link Wire#identifyWarehouse}. Futures complete on {@code executor}.
    */
-  public GrpcConnection(String address, ConnectionSecurity security, Executor executor) {
+  public GrpcConnection(
+      String address, String warehouse, ConnectionSecurity security, Executor executor) {
     HostAndPort endpoint = HostAndPort.fromString(address);
     checkArgument(
         endpoint.hasPort() && !endpoint.getHost().isEmpty(),
         "The server address \"%s\" is not HOST:PORT",
         address);
     this.security = security;
+    this.warehouse = warehouse.getBytes(StandardCharsets.UTF_8);
     ChannelCredentials credentials = createCredentials(endpoint.getHost(), security);
     Supplier<Supplier<ManagedChannel>> lazyChannels =
         () -> Suppliers.memoize(() -> openChannel(endpoint, credentials, executor));
@@ -177,6 +181,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
       return failedFuture(new IllegalStateException("The client is closed"));
     }
     Metadata headers = new Metadata();
+    headers.put(Wire.WAREHOUSE, warehouse);
     security
         .token()
         .ifPresent(token -> headers.put(Wire.AUTHORIZATION, Wire.BEARER_PREFIX + token));

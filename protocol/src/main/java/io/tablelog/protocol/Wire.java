@@ -1,6 +1,7 @@
 package io.tablelog.protocol;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
 import com.google.common.base.Throwables;
 import io.grpc.Metadata;
@@ -8,6 +9,10 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.storage.ObjectStore;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /** The headers, limits and error encoding that clients and servers share. */
@@ -21,6 +26,10 @@ public final class Wire {
 
   public static final String BEARER_PREFIX = "Bearer ";
 
+  /** The header with the client's {@link #identifyWarehouse}, in UTF-8. */
+  public static final Metadata.Key<byte[]> WAREHOUSE =
+      Metadata.Key.of("tablelog-warehouse-bin", Metadata.BINARY_BYTE_MARSHALLER);
+
   private static final Metadata.Key<String> CODE =
       Metadata.Key.of("tablelog-code", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -28,6 +37,21 @@ public final class Wire {
   private static final int MAX_DESCRIPTION_LENGTH = 700;
 
   private Wire() {}
+
+  /**
+   * Returns the location that a client and its servers must agree on. Otherwise the client would
+   * commit paths of files that it has written elsewhere.
+   */
+  public static String identifyWarehouse(ObjectStore warehouse) {
+    String location = warehouse.getLocation("");
+    try {
+      return location.startsWith("/")
+          ? new File(location).getCanonicalPath()
+          : CharMatcher.is('/').trimTrailingFrom(location);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
 
   /** Returns the status with which a server reports {@code failure}. */
   public static StatusRuntimeException encodeFailure(ServiceException failure) {

@@ -7,6 +7,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.server.http.HttpListener;
@@ -70,6 +71,7 @@ public final class TableServer implements AutoCloseable {
     RpcListener rpc =
         new RpcListener(
             new InetSocketAddress(settings.bindAddress(), settings.port()),
+            Wire.identifyWarehouse(store),
             settings.tls(),
             policy,
             settings.limits(),
@@ -177,6 +179,7 @@ public final class TableServer implements AutoCloseable {
             configured.token(),
             configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())),
             configured.trustedCertificates());
+    String warehouse = Wire.identifyWarehouse(pool.getStore());
     if (getMembers().size() > 1 && settings.tokenFile().isPresent() && security.token().isEmpty()) {
       LOG.warn(
           "TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
@@ -185,7 +188,8 @@ public final class TableServer implements AutoCloseable {
         .filter(member -> !member.equals(address))
         .collect(
             Collectors.toMap(
-                member -> member, member -> new GrpcConnection(member, security, scheduler)));
+                member -> member,
+                member -> new GrpcConnection(member, warehouse, security, scheduler)));
   }
 
   /** Returns the source of the cleanup lags. */

@@ -12,6 +12,7 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.server.access.TokenFile;
@@ -107,6 +108,7 @@ class SecurityTest extends ServerFixture {
         closeLater(
             new GrpcConnection(
                 server.getAddress(),
+                Wire.identifyWarehouse(store),
                 new ConnectionSecurity(
                     Optional.of("admin-secret"), Optional.of(true), Optional.empty()),
                 Runnable::run));

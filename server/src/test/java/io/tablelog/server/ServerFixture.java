@@ -13,6 +13,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
+import io.tablelog.protocol.Wire;
 import io.tablelog.storage.MemoryObjectStore;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -73,7 +74,11 @@ abstract class ServerFixture {
 
   final GrpcConnection connect(TableServer server) {
     return closeLater(
-        new GrpcConnection(server.getAddress(), ConnectionSecurity.NONE, Runnable::run));
+        new GrpcConnection(
+            server.getAddress(),
+            Wire.identifyWarehouse(store),
+            ConnectionSecurity.NONE,
+            Runnable::run));
   }
 
   /** Writes an empty object, and adds it to {@code write}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Catalog;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.Transaction;
@@ -27,6 +28,8 @@ import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TableServerTest extends ServerFixture {
   @Test
@@ -185,6 +189,32 @@ class TableServerTest extends ServerFixture {
       assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
           .startsWith("HTTP/1.1 403");
     }
+  }
+
+  @Test
+  void refusesAClientOfAnotherWarehouse(@TempDir Path directory) throws IOException {
+    Path served = Files.createDirectory(directory.resolve("served"));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), served);
+    List<String> servers =
+        List.of(
+            startServer(ServerSettings.builder(served.toString()).setWarmsUp(false)).getAddress());
+    closeLater(
+            Catalog.builder()
+                .setWarehouse(link + "/")
+                .setServers(servers)
+                .setDirectFallback(false)
+                .build())
+        .createTable(TABLE, DEFINITION);
+    Catalog other =
+        closeLater(
+            Catalog.builder()
+                .setWarehouse(directory + "/other")
+                .setServers(servers)
+                .setDirectFallback(false)
+                .build());
+    assertThatThrownBy(() -> other.loadTable(TABLE))
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageContainingAll("/served", "/other");
   }
 
   @Test

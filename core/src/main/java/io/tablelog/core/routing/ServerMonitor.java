@@ -24,6 +24,7 @@ final class ServerMonitor {
 
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(5);
+  private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(4);
   private static final int CHECKS_PER_TIMEOUT = 6;
   private static final int SILENT_CHECKS_BEFORE_PING = 2;
 
@@ -39,6 +40,7 @@ final class ServerMonitor {
   private long pingNanos;
   private long lastProbeNanos;
   private volatile long demotedUntilNanos;
+  private volatile long recoveringUntilNanos;
   private volatile boolean suspected;
 
   ServerMonitor(
@@ -48,6 +50,7 @@ final class ServerMonitor {
     this.scheduler = scheduler;
     this.checkIntervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
     this.demotedUntilNanos = scheduler.getNanoTime();
+    this.recoveringUntilNanos = demotedUntilNanos;
   }
 
   String getAddress() {
@@ -65,6 +68,11 @@ final class ServerMonitor {
   /** Returns whether another server recently answered a request that this one did not. */
   boolean isDemoted() {
     return scheduler.getNanoTime() - demotedUntilNanos < 0;
+  }
+
+  /** Returns whether the server returned so recently that its caches may be empty. */
+  boolean isRecovering() {
+    return !suspected && scheduler.getNanoTime() - recoveringUntilNanos < 0;
   }
 
   void demote() {
@@ -156,6 +164,9 @@ final class ServerMonitor {
               Math.min(
                   scheduler.getNanoTime() - sentNanos, checkIntervalNanos * CHECKS_PER_TIMEOUT);
           pingNanos += (sample - pingNanos) / 4;
+        }
+        if (suspected) {
+          recoveringUntilNanos = scheduler.getNanoTime() + RECOVERY_PERIOD.toNanos();
         }
         suspected = false;
         recordAnswer();

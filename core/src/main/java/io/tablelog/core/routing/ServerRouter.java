@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,8 +126,15 @@ public final class ServerRouter {
     private <R> CompletableFuture<R> routeRead(
         String table, Function<TableService, CompletableFuture<R>> call) {
       TableRoute route = routes.getUnchecked(table);
-      return new RoutedCall<>(
-              scheduler, route.getOrderFrom(readRank), directService, new ReadOperation<>(call))
+      List<ServerMonitor> order = route.getOrderFrom(readRank);
+      ServerMonitor preferred = order.get(0);
+      if (preferred.isRecovering() && order.size() > 1) {
+        // Copies of reads load the table there, while a warm server still answers.
+        route.sendWarmingRead(
+            () -> call.apply(preferred.getConnection()).thenApply(response -> response));
+        order = Stream.concat(order.stream().skip(1), Stream.of(preferred)).toList();
+      }
+      return new RoutedCall<>(scheduler, order, directService, new ReadOperation<>(call))
           .start(route.getStallTimeout());
     }
   }

@@ -1,9 +1,13 @@
 package io.tablelog.core.routing;
 
+import io.tablelog.core.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** What one client knows about the servers of one table. Thread-safe. */
 final class TableRoute {
@@ -12,6 +16,7 @@ final class TableRoute {
 
   private final List<ServerMonitor> ranks;
   private volatile List<ServerMonitor> commitOrder;
+  private final AtomicBoolean warming = new AtomicBoolean();
   private final AtomicLong averageLatencyNanos = new AtomicLong();
 
   TableRoute(List<ServerMonitor> ranks) {
@@ -27,6 +32,13 @@ final class TableRoute {
   /** Returns the server at {@code rank}, then the others by rank. */
   List<ServerMonitor> getOrderFrom(int rank) {
     return moveToFront(ranks.get(rank));
+  }
+
+  /** Sends a read whose answer is ignored, unless the previous one is still pending. */
+  void sendWarmingRead(Supplier<CompletableFuture<Object>> read) {
+    if (warming.compareAndSet(false, true)) {
+      var unused = Futures.call(read).whenComplete((response, failure) -> warming.set(false));
+    }
   }
 
   void setCommitter(ServerMonitor committer) {

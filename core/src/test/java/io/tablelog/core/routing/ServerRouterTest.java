@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -175,6 +176,23 @@ class ServerRouterTest {
       assertThat(readWithin(reader, 65)).isEqualTo(readWithin(reader, 65));
     }
     assertThat(servers).extracting(server -> server.readCount).containsExactly(10, 10, 0);
+  }
+
+  @Test
+  void warmsARestartedServerBeforeReadsReturnToIt() {
+    TableService reader =
+        Stream.generate(router::createService)
+            .filter(candidate -> readWithin(candidate, 65) == 0)
+            .findFirst()
+            .orElseThrow();
+    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(readWithin(reader, 1000)).isEqualTo(1);
+    servers.get(0).failureCode = null;
+    servers.get(0).readCount = 0;
+    assertThat(readWithin(reader, 65)).isEqualTo(1);
+    assertThat(readWithin(reader, 5000)).isEqualTo(1);
+    assertThat(servers.get(0).readCount).isEqualTo(1);
+    assertThat(readWithin(reader, 65)).isEqualTo(0);
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.tablelog.server.request.RequestGate;
 import io.tablelog.server.request.ServerLimits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,18 +42,21 @@ public final class RpcListener {
 
   private final MutableHandlerRegistry handlers = new MutableHandlerRegistry();
   private final Supplier<AccessPolicy> policy;
+  private final String warehouse;
   private final ServerMetrics metrics;
   private final Server server;
 
   /** Binds {@code address}. Calls fail until {@link #startServing}. */
   public RpcListener(
       InetSocketAddress address,
+      String warehouse,
       Optional<TlsFiles> tls,
       Supplier<AccessPolicy> policy,
       ServerLimits limits,
       ServerMetrics metrics)
       throws IOException {
     this.policy = policy;
+    this.warehouse = warehouse;
     this.metrics = metrics;
     ServerCredentials credentials =
         tls.isPresent()
@@ -143,10 +147,19 @@ public final class RpcListener {
                       : null);
       UnaryCall<Q, R> listener =
           new UnaryCall<>(call, request -> handler.apply(caller.orElseThrow(), request), metrics);
-      if (caller.isPresent()) {
-        listener.readRequest();
-      } else {
+      byte[] warehouseHeader = headers.get(Wire.WAREHOUSE);
+      String clientWarehouse =
+          warehouseHeader == null ? warehouse : new String(warehouseHeader, StandardCharsets.UTF_8);
+      if (caller.isEmpty()) {
         listener.refuse(ServiceException.Code.PERMISSION_DENIED, "The token is missing or unknown");
+      } else if (!clientWarehouse.equals(warehouse)) {
+        // Not INVALID_REQUEST, which would promise that no other server accepts a copy.
+        listener.refuse(
+            ServiceException.Code.PERMISSION_DENIED,
+            "The server has the warehouse %s, but the client has %s"
+                .formatted(warehouse, clientWarehouse));
+      } else {
+        listener.readRequest();
       }
       return listener;
     };
