@@ -1,6 +1,7 @@
 package io.tablelog.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import io.tablelog.bench.environment.BenchEnvironment;
@@ -99,8 +100,10 @@ final class SavedPreload {
 
   /** Links the files that a storage node never modifies, which are nearly all of its bytes. */
   private static void copyFile(Path source, Path target) throws IOException {
-    if (IMMUTABLE_EXTENSIONS.contains(MoreFiles.getFileExtension(source))
-        && Files.getFileStore(source).equals(Files.getFileStore(target.getParent()))) {
+    boolean isImmutable =
+        IMMUTABLE_EXTENSIONS.contains(MoreFiles.getFileExtension(source))
+            || requireNonNull(source.getParent()).endsWith("chunks");
+    if (isImmutable && Files.getFileStore(source).equals(Files.getFileStore(target.getParent()))) {
       Files.createLink(target, source);
     } else {
       Files.copy(source, target);
