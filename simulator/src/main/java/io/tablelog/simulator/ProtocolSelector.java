@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Installs the handlers for HTTP or for the peer protocol, by a connection's first byte. */
 final class ProtocolSelector extends ByteToMessageDecoder {
   private final @Nullable Replica replica;
+  private final long nodeId;
   private final BiFunction<HttpRequest, EventLoop, Exchange> exchangeFactory;
 
   ProtocolSelector(
-      @Nullable Replica replica, BiFunction<HttpRequest, EventLoop, Exchange> exchangeFactory) {
+      @Nullable Replica replica,
+      long nodeId,
+      BiFunction<HttpRequest, EventLoop, Exchange> exchangeFactory) {
+    this.nodeId = nodeId;
     this.replica = replica;
     this.exchangeFactory = exchangeFactory;
   }
@@ -28,7 +32,7 @@ final class ProtocolSelector extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (replica != null && MessageCodec.isPeerConnection(input.getByte(input.readerIndex()))) {
-      PeerRequestHandler.addHandlers(context.pipeline(), replica);
+      PeerRequestHandler.addHandlers(context.pipeline(), replica, nodeId);
     } else {
       HttpConnectionHandler.addHandlers(context.pipeline(), exchangeFactory);
     }

@@ -28,6 +28,7 @@ import io.tablelog.simulator.replication.Cluster;
 import io.tablelog.simulator.replication.ReplicaClient;
 import io.tablelog.simulator.replication.Topology;
 import io.tablelog.simulator.s3.S3Endpoint;
+import io.tablelog.simulator.transport.MessageCodec;
 import io.tablelog.simulator.transport.PeerClient;
 import java.io.IOException;
 import java.net.URI;
@@ -52,6 +53,7 @@ public final class StorageNode implements AutoCloseable {
   private static final int NETWORK_THREAD_COUNT = 2;
 
   private final StorageNodeSettings settings;
+  private final long firstNodeId;
   private final FaultInjector injector;
   private final @Nullable Replica replica;
   private final EventLoopGroup eventLoops =
@@ -82,6 +84,7 @@ public final class StorageNode implements AutoCloseable {
   private StorageNode(StorageNodeSettings settings, @Nullable Replica replica) {
     this.settings = settings;
     this.replica = replica;
+    firstNodeId = MessageCodec.computeFirstNodeId(settings.endpoints());
     injector = new FaultInjector(settings.profile());
     replicaClients =
         IntStream.range(0, settings.endpoints().size()).mapToObj(this::createClient).toList();
@@ -132,8 +135,8 @@ public final class StorageNode implements AutoCloseable {
     BooleanSupplier isPartitioned = () -> injector.isPartitioned(settings.nodeIndex(), nodeIndex);
     EventLoop eventLoop = eventLoops.next();
     return new PeerConnections(
-        new PeerClient(endpoint, eventLoop, isPartitioned),
-        new PeerClient(endpoint, eventLoop, isPartitioned));
+        new PeerClient(endpoint, firstNodeId + nodeIndex, eventLoop, isPartitioned),
+        new PeerClient(endpoint, firstNodeId + nodeIndex, eventLoop, isPartitioned));
   }
 
   private void bindPort() throws IOException {
@@ -152,7 +155,11 @@ public final class StorageNode implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     channel
                         .pipeline()
-                        .addLast(new ProtocolSelector(replica, StorageNode.this::startExchange));
+                        .addLast(
+                            new ProtocolSelector(
+                                replica,
+                                firstNodeId + settings.nodeIndex(),
+                                StorageNode.this::startExchange));
                   }
                 })
             .bind(settings.bindAddress(), getEndpoint().getPort())

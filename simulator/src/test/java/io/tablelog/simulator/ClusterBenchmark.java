@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * number of objects to preload.
  */
 public final class ClusterBenchmark {
+  private static final int WARM_UP_ROUND_COUNT = 3;
   private static final long IDLE_MILLIS = 20_000;
   private static final String CONTENT = "x".repeat(2048);
 
@@ -60,7 +61,9 @@ public final class ClusterBenchmark {
   }
 
   private void measureProfiles() throws Exception {
-    measureLoad("warm-up", cluster.getEndpoints());
+    for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
+      measureLoad("warm-up", cluster.getEndpoints());
+    }
     for (LatencyProfile profile : LatencyProfile.values()) {
       cluster.getAdmin().setProfile(profile);
       measureLoad(profile.toString(), cluster.getEndpoints());

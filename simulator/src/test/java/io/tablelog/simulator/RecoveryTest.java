@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.simulator.fault.Faults;
 import io.tablelog.simulator.fault.LatencyProfile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -147,6 +148,28 @@ class RecoveryTest {
 
     assertThatThrownBy(() -> cluster.startNode(1))
         .hasMessageContaining("belongs to node 0 of 2, but this is node 1 of 2");
+  }
+
+  @Test
+  void countsNoVoteFromAnotherClusterOnReusedPort() throws IOException {
+    startCluster(3);
+    cluster.stopNode(1);
+    cluster.stopNode(2);
+    List<URI> otherEndpoints = List.of(cluster.getEndpoints().get(1));
+    StorageNodeSettings settings =
+        new StorageNodeSettings(
+            0,
+            otherEndpoints,
+            StorageNodeSettings.LOOPBACK_ADDRESS,
+            directory.resolve("other"),
+            LatencyProfile.NONE,
+            List.of(BUCKET));
+
+    try (StorageNode otherNode = StorageNode.start(settings)) {
+      new SimulatorAdmin(List.of(otherNode.getEndpoint())).waitUntilReady(READY_TIMEOUT);
+
+      assertThat(getClient(0).putObject("key", "x").status()).isEqualTo(503);
+    }
   }
 
   private void startCluster(int nodeCount) throws IOException {

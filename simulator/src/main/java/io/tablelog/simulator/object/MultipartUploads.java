@@ -1,7 +1,9 @@
 package io.tablelog.simulator.object;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.hash.Hashing;
 import io.tablelog.simulator.replica.Key;
 import io.tablelog.simulator.replication.Registers;
 import io.tablelog.simulator.replication.Update;
@@ -12,11 +14,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Multipart uploads. Completion first records the chosen parts and the version of the target key
- * that they replace, so any node can finish or repeat it and the object is written at most once.
+ * Multipart uploads. Completion first records the chosen parts, and then writes the object with a
+ * tag of the upload, so any node can finish or repeat it and the object is written at most once.
  * Thread-safe.
  */
 public final class MultipartUploads {
@@ -138,20 +141,17 @@ public final class MultipartUploads {
       ObjectName name, String uploadId, Upload upload, Precondition precondition) {
     StoredObject object = upload.object();
     Upload completed = new Upload(Upload.State.COMPLETED, object, upload.targetVersion());
+    long tag = Hashing.sha256().hashString(uploadId, UTF_8).asLong();
+    Predicate<Value> isPublished = value -> value.hasTaggedWrite(tag, upload.targetVersion());
     return objects
         .updateObject(
-            name, value -> value.version() == upload.targetVersion(), object::replaceValue)
+            name,
+            isPublished.negate().and(precondition::isSatisfied),
+            value -> object.replaceValue(value, tag))
         .thenCompose(
             update -> {
-              boolean isPublished =
-                  StoredObject.decodeValue(update.current())
-                      .filter(current -> current.etag().equals(object.etag()))
-                      .filter(current -> current.blobs().equals(object.blobs()))
-                      .isPresent();
-              // An unconditional completion that lost counts as overwritten at once by the winner.
-              if (!isPublished && precondition.isConditional()) {
-                throw S3Error.CONDITIONAL_REQUEST_CONFLICT.createException(
-                    "A concurrent request changed %s; start a new upload".formatted(name));
+              if (!update.isApplied() && !isPublished.test(update.current())) {
+                throw precondition.createFailure(name, update.current());
               }
               return changeUpload(name, uploadId, Upload.State.COMPLETING, completed::replaceValue);
             })

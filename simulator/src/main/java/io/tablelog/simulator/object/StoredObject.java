@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * An object, or a part of a multipart upload.
@@ -48,9 +49,13 @@ public record StoredObject(
 
   /** Returns the value that replaces {@code current} with this object, modified now. */
   Value replaceValue(Value current) {
+    return replaceValue(current, ThreadLocalRandom.current().nextLong());
+  }
+
+  Value replaceValue(Value current, long tag) {
     StoredObject modified =
         new StoredObject(size, etag, System.currentTimeMillis(), headers, blobs, inlineContent);
-    return current.withContent(modified.encodeMetadata(), inlineContent);
+    return current.withTaggedContent(tag, modified.encodeMetadata(), inlineContent);
   }
 
   byte[] encodeMetadata() {

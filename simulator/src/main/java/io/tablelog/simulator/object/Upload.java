@@ -12,7 +12,8 @@ import java.util.Optional;
  * The replicated state of a multipart upload.
  *
  * @param object when open, the future object's headers; afterwards, the assembled object
- * @param targetVersion when completing, the version of the target key that the object replaces
+ * @param targetVersion when completing, a version of the target key from before the object is
+ *     written
  */
 record Upload(State state, StoredObject object, long targetVersion) {
   private static final String STATE_HEADER = ":state";

@@ -30,18 +30,43 @@ public record Value(
 
   /** Returns the next state; {@code newMetadata} is not empty. */
   public Value withContent(byte[] newMetadata, byte[] newBody) {
-    return createSuccessor(firstDeletedMillis, newMetadata, newBody);
+    return withTaggedContent(ThreadLocalRandom.current().nextLong(), newMetadata, newBody);
+  }
+
+  /**
+   * Returns the next state, which {@link #hasTaggedWrite} recognizes on any node by {@code tag}.
+   */
+  public Value withTaggedContent(long tag, byte[] newMetadata, byte[] newBody) {
+    return createSuccessor(tag, firstDeletedMillis, newMetadata, newBody);
+  }
+
+  /**
+   * Returns whether a write after {@code sinceVersion} had {@code tag}.
+   *
+   * @throws UnknownOutcomeException if too many writes followed to tell
+   */
+  public boolean hasTaggedWrite(long tag, long sinceVersion) {
+    for (int distance = 0; distance < version - sinceVersion; distance++) {
+      if ((getWriteId(distance) ^ getWriteId(distance + 1L)) == tag) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the next state, in which the key is absent. */
   public Value withDeletion(long nowMillis) {
     return createSuccessor(
-        firstDeletedMillis == 0 ? nowMillis : firstDeletedMillis, Entry.NO_BYTES, Entry.NO_BYTES);
+        ThreadLocalRandom.current().nextLong(),
+        firstDeletedMillis == 0 ? nowMillis : firstDeletedMillis,
+        Entry.NO_BYTES,
+        Entry.NO_BYTES);
   }
 
-  private Value createSuccessor(long deletedMillis, byte[] newMetadata, byte[] newBody) {
+  private Value createSuccessor(long tag, long deletedMillis, byte[] newMetadata, byte[] newBody) {
     List<Long> newWriteIds = new ArrayList<>();
-    newWriteIds.add(ThreadLocalRandom.current().nextLong());
+    // Chaining keeps ids distinct when one tag is proposed on top of different states.
+    newWriteIds.add(tag ^ getWriteId(0));
     newWriteIds.addAll(writeIds.subList(0, Math.min(writeIds.size(), MAX_WRITE_ID_COUNT - 1)));
     return new Value(version + 1, newWriteIds, deletedMillis, newMetadata, newBody);
   }
@@ -53,11 +78,18 @@ public record Value(
    */
   boolean derivesFrom(Value proposed) {
     long distance = version - proposed.version;
-    if (distance >= writeIds.size()) {
+    return distance >= 0 && getWriteId(distance) == proposed.getWriteId(0);
+  }
+
+  /** Returns the id of the write that produced the state {@code distance} versions ago. */
+  private long getWriteId(long distance) {
+    if (distance == version) {
+      return 0;
+    } else if (distance >= writeIds.size()) {
       throw new UnknownOutcomeException(
           "%d concurrent writes hide the outcome of this one".formatted(distance));
     }
-    return distance >= 0 && writeIds.get((int) distance).equals(proposed.writeIds.get(0));
+    return writeIds.get((int) distance);
   }
 
   Entry encodeEntry(Key key, Ballot ballot) {

@@ -70,7 +70,12 @@ final class ObjectHandlers {
             });
     for (String header : S3Request.STORED_HEADERS) {
       if (request.hasParameter(OVERRIDE_PREFIX + header)) {
-        response.setHeader(header, request.getParameter(OVERRIDE_PREFIX + header));
+        String value = request.getParameter(OVERRIDE_PREFIX + header).strip();
+        if (value.chars().anyMatch(Character::isISOControl)) {
+          throw S3Error.INVALID_ARGUMENT.createException(
+              OVERRIDE_PREFIX + header + " contains a control character");
+        }
+        response.setHeader(header, value);
       }
     }
     return includesContent

@@ -1,5 +1,8 @@
 package io.tablelog.simulator.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -11,6 +14,7 @@ import io.tablelog.simulator.replica.Entry;
 import io.tablelog.simulator.replica.Key;
 import io.tablelog.simulator.replica.Reply;
 import io.tablelog.simulator.replica.Request;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,6 +40,14 @@ public final class MessageCodec {
   /** Returns whether a connection that starts with {@code firstByte} comes from another node. */
   public static boolean isPeerConnection(byte firstByte) {
     return firstByte >= 0 && firstByte <= MAX_FRAME_BYTES >> 24;
+  }
+
+  /**
+   * Returns the id of node 0; the others follow. A request starts with its addressee's id, so a
+   * node of another cluster that has taken a stopped node's port never votes on it.
+   */
+  public static long computeFirstNodeId(List<URI> endpoints) {
+    return Hashing.murmur3_128().hashString(endpoints.toString(), UTF_8).asLong();
   }
 
   /** Adds the handlers that split frames and that merge the writes of one event loop iteration. */

@@ -38,6 +38,7 @@ public final class PeerClient {
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final URI endpoint;
+  private final long nodeId;
   private final EventLoop eventLoop;
   private final BooleanSupplier isPartitioned;
   private final Map<Long, Call> callsByAge = new LinkedHashMap<>();
@@ -54,7 +55,8 @@ public final class PeerClient {
    *
    * @param isPartitioned while it returns true, requests and replies are silently dropped
    */
-  public PeerClient(URI endpoint, EventLoop eventLoop, BooleanSupplier isPartitioned) {
+  public PeerClient(URI endpoint, long nodeId, EventLoop eventLoop, BooleanSupplier isPartitioned) {
+    this.nodeId = nodeId;
     this.endpoint = endpoint;
     this.eventLoop = eventLoop;
     this.isPartitioned = isPartitioned;
@@ -89,7 +91,9 @@ public final class PeerClient {
         unused -> {
           if (current.channel().isActive() && current.channel().isWritable()) {
             MessageCodec.writeFrame(
-                current.channel(), callId, output -> MessageCodec.writeRequest(output, request));
+                current.channel(),
+                callId,
+                output -> MessageCodec.writeRequest(output.writeLong(nodeId), request));
           } else {
             completeCall(callId, null);
           }

@@ -14,21 +14,34 @@ public final class PeerRequestHandler extends SimpleChannelInboundHandler<ByteBu
   private static final Logger LOG = LoggerFactory.getLogger(PeerRequestHandler.class);
 
   private final Replica replica;
+  private final long nodeId;
+  private boolean hasReportedMismatch;
 
-  private PeerRequestHandler(Replica replica) {
+  private PeerRequestHandler(Replica replica, long nodeId) {
+    this.nodeId = nodeId;
     this.replica = replica;
   }
 
-  public static void addHandlers(ChannelPipeline pipeline, Replica replica) {
+  public static void addHandlers(ChannelPipeline pipeline, Replica replica, long nodeId) {
     MessageCodec.addFraming(pipeline);
     pipeline.channel().config().setWriteBufferWaterMark(PeerClient.WRITE_BUFFER_LIMITS);
-    pipeline.addLast(new PeerRequestHandler(replica));
+    pipeline.addLast(new PeerRequestHandler(replica, nodeId));
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     long callId = frame.readLong();
     Channel channel = context.channel();
+    if (frame.readLong() != nodeId) {
+      if (!hasReportedMismatch) {
+        LOG.warn(
+            "Refusing requests from {}, which has another list of endpoints",
+            channel.remoteAddress());
+        hasReportedMismatch = true;
+      }
+      MessageCodec.writeFrame(channel, callId, output -> MessageCodec.writeReply(output, null));
+      return;
+    }
     var unused =
         replica
             .handleRequest(MessageCodec.readRequest(frame))
