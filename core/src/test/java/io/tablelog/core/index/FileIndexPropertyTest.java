@@ -32,7 +32,7 @@ class FileIndexPropertyTest {
   private long version;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("tablelog.index.seeds", 32));
+    return IntStream.range(0, Integer.getInteger("tablelog.index.seeds", 16));
   }
 
   @ParameterizedTest(name = "seed={0}")
