@@ -66,7 +66,7 @@ final class Blocking {
     }
   }
 
-  /** Iterates lazily over pages. {@code readNext} returns null after the last page. */
+  /** Iterates over pages, reading one ahead. {@code readNext} returns null after the last page. */
   static <P, T> Iterable<T> iteratePages(
       Supplier<CompletableFuture<P>> readFirst,
       Function<P, @Nullable CompletableFuture<P>> readNext,
@@ -74,15 +74,15 @@ final class Blocking {
     Iterable<List<T>> pages =
         () ->
             new AbstractIterator<>() {
-              private @Nullable P page;
+              private @Nullable CompletableFuture<P> next = readFirst.get();
 
               @Override
               protected @Nullable List<T> computeNext() {
-                CompletableFuture<P> next = page == null ? readFirst.get() : readNext.apply(page);
                 if (next == null) {
                   return endOfData();
                 }
-                page = await(next);
+                P page = await(next);
+                next = readNext.apply(page);
                 return getItems.apply(page);
               }
             };

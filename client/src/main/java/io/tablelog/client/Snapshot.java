@@ -98,7 +98,7 @@ public final class Snapshot {
     return Futures.call(() -> session.scanFiles(getVersion(), beginScan(predicate)));
   }
 
-  /** Returns the files of {@link #scanFiles}, fetching one page at a time. */
+  /** Returns the files of {@link #scanFiles}, fetching one page ahead of the iterator. */
   public Iterable<DataFile> iterateFiles(Predicate predicate) {
     BoundPredicate bound = beginScan(predicate);
     return Blocking.iteratePages(
