@@ -18,7 +18,11 @@ final class FaultInjector {
     NETWORK_PARTITION,
     WRONG_CLOCK,
     DAMAGED_CHECKPOINT,
-    WRONG_HINT
+    WRONG_HINT;
+
+    boolean isolatesOneNode() {
+      return this == PAUSE || this == STORAGE_PARTITION || this == NETWORK_PARTITION;
+    }
   }
 
   private static final List<Delivery> FAULTY_DELIVERIES =

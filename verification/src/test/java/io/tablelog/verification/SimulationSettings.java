@@ -54,6 +54,14 @@ record SimulationSettings(
         hasFaults ? loop.drawElement(List.of(0.0, 0.0003, 0.002)) : 0);
   }
 
+  /** Returns whether a holder can be stopped or cut off while a cleaner works. */
+  boolean mayCloseHeldLeases() {
+    return operations.contains(Operations.Kind.DROP)
+        || requestFaultRatio > 0
+        || stepFaultRatio > 0
+        || faults.stream().anyMatch(FaultInjector.Kind::isolatesOneNode);
+  }
+
   /** Returns whether an upload can outlast its lease, or cleaners can race. */
   boolean mayNeedFullSweep() {
     return cleanerCount > 1

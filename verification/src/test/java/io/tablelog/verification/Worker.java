@@ -3,6 +3,7 @@ package io.tablelog.verification;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.client.BatchId;
+import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.runtime.Futures;
@@ -45,6 +46,7 @@ final class Worker {
               loop.trace(() -> client.node().name + " starts " + kind + " " + batch);
               return new Operations(simulation.cluster, simulation.settings.tick(), loaded)
                   .runOperation(kind, batch)
+                  .whenComplete((result, failure) -> checkLease(kind, failure))
                   .thenCompose(unused -> readAfterOperation());
             })
         .whenComplete(
@@ -55,6 +57,17 @@ final class Worker {
                 table = null;
               }
             });
+  }
+
+  /** An outage or a wrong clock alone must not close a lease that its holder keeps renewing. */
+  private void checkLease(Operations.Kind kind, Throwable failure) {
+    loop.check(
+        failure == null
+            || !(Futures.unwrap(failure) instanceof LeaseClosedException)
+            || kind == Operations.Kind.APPEND_UNDER_DURABLE_LEASE
+            || simulation.settings.mayCloseHeldLeases(),
+        "P5: a running job lost its lease",
+        client.node().name);
   }
 
   /** A stale read right after a commit would show a version that goes backward. */
