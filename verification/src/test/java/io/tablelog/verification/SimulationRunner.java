@@ -21,10 +21,17 @@ public final class SimulationRunner {
     Multiset<String> statistics = ConcurrentHashMultiset.create();
     AtomicLong eventCount = new AtomicLong();
     AtomicLong traceHash = new AtomicLong();
-    LongStream.range(firstSeed, firstSeed + seedCount)
+    boolean stopsAtFailure = Boolean.getBoolean("simulation.stopAtFailure");
+    // Seeds start in ascending order, so the lowest failing one is always found.
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    LongStream.range(0, seedCount)
         .parallel()
         .forEach(
-            seed -> {
+            unused -> {
+              if (stopsAtFailure && !failures.isEmpty()) {
+                return;
+              }
+              long seed = nextSeed.getAndIncrement();
               try {
                 Simulation simulation = new Simulation(seed).run();
                 statistics.addAll(simulation.statistics);
@@ -45,7 +52,7 @@ public final class SimulationRunner {
     System.out.println(TreeMultiset.create(statistics));
     System.out.printf(
         "%d of %d seeds failed; events=%d traceHash=%016x%n",
-        failures.size(), seedCount, eventCount.get(), traceHash.get());
+        failures.size(), nextSeed.get() - firstSeed, eventCount.get(), traceHash.get());
     System.exit(failures.isEmpty() ? 0 : 1);
   }
 }

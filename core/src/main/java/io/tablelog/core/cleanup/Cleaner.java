@@ -52,7 +52,7 @@ public final class Cleaner {
   }
 
   private CompletableFuture<CleanupResult> cleanTable(TableState state) {
-    StoreClock clock = new StoreClock(context);
+    StoreClock clock = new StoreClock(context, state.getSequence());
     CompletableFuture<List<Lease>> expiry =
         new LeaseExpiry(context, clock).expireLeases(state.getLeases().values());
     CompletableFuture<Retention> retention;
@@ -74,7 +74,9 @@ public final class Cleaner {
   private CompletableFuture<Retention> collectGarbageAtHead() {
     return engine
         .confirmHead()
-        .thenCompose(state -> collectGarbage(state, new StoreClock(context), List.of()));
+        .thenCompose(
+            state ->
+                collectGarbage(state, new StoreClock(context, state.getSequence()), List.of()));
   }
 
   private CompletableFuture<Retention> collectGarbage(

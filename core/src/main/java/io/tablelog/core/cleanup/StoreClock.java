@@ -23,10 +23,12 @@ final class StoreClock {
   private static final Duration MAX_SKEW = Duration.ofMinutes(5);
 
   private final CleanupContext context;
+  private final long headSequence;
   private final Supplier<CompletableFuture<Instant>> confirmedTime =
       Suppliers.memoize(this::confirmTime);
 
-  StoreClock(CleanupContext context) {
+  StoreClock(CleanupContext context, long headSequence) {
+    this.headSequence = headSequence;
     this.context = context;
   }
 
@@ -50,23 +52,20 @@ final class StoreClock {
   }
 
   private CompletableFuture<Boolean> isOld(long sequence, long step, Duration age) {
-    return context
-        .engine()
-        .getStore()
-        .head(LogFile.getKey(sequence))
+    return readModificationTime(LogFile.getKey(sequence))
         .thenCompose(
-            object -> {
-              if (object.isEmpty()) {
-                return completedFuture(false);
-              }
-              Instant storedTime = object.get().lastModified();
+            storedTime -> {
               Instant localTime = context.scheduler().getWallTime();
               if (storedTime.isAfter(localTime.plus(MAX_SKEW))) {
                 // If the clocks agree now, the store's was wrong then. A later object bounds the
                 // age.
                 return confirmedTime
                     .get()
-                    .thenCompose(time -> isOld(sequence + step, 2 * step, age));
+                    .thenCompose(
+                        time ->
+                            sequence >= headSequence
+                                ? completedFuture(false)
+                                : isOld(Math.min(sequence + step, headSequence), 2 * step, age));
               }
               // S3 truncates modification times to seconds.
               Instant createdBy =

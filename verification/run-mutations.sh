@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Applies each seeded bug to a copy of the sources, and fails unless the simulation detects it.
+# Usage: run-mutations.sh [NAME...], where verification/mutations/NAME.patch exists.
+set -euo pipefail
+source "$(dirname "$0")/build-class-path.sh"
+max_seed_count=20000
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+# Takes a directory of overriding classes, a first seed and a seed count. Succeeds only if a seed
+# fails, and then prints the lowest one with its violation.
+find_failing_seed() {
+  # shellcheck disable=SC2086 # JAVA_OPTIONS holds several words.
+  { java -XX:+UseParallelGC -Xmx4g ${JAVA_OPTIONS:-} -Dsimulation.stopAtFailure=true \
+    -cp "$1:$class_path" io.tablelog.verification.SimulationRunner "$2" "$3" || true; } \
+    > "$work_directory/output" 2> /dev/null
+  grep -m 1 '^seed ' "$work_directory/output"
+}
+
+names=("$@")
+if ((${#names[@]} == 0)); then
+  for patch_file in verification/mutations/*.patch; do
+    names+=("$(basename "$patch_file" .patch)")
+  done
+fi
+
+missed_count=0
+for name in "${names[@]}"; do
+  patch_file="$PWD/verification/mutations/$name.patch"
+  copy="$work_directory/$name"
+  mkdir -p "$copy/classes"
+  sed -n 's|^--- a/||p' "$patch_file" | tar -cf - -T - | tar -xf - -C "$copy"
+  patch --silent --strip=1 --directory="$copy" < "$patch_file"
+  find "$copy" -name '*.java' -exec javac -proc:none -nowarn -cp "$class_path" -d "$copy/classes" {} +
+  if violation=$(find_failing_seed "$copy/classes" 0 "$max_seed_count"); then
+    seed=${violation#seed }
+    if find_failing_seed "$work_directory" "${seed%%:*}" 1; then
+      echo "That seed also fails without $name" >&2
+      exit 1
+    fi
+    echo "detected $name: ${violation:0:160}"
+  else
+    echo "MISSED   $name: all of $max_seed_count seeds passed"
+    missed_count=$((missed_count + 1))
+  fi
+done
+((missed_count == 0))
