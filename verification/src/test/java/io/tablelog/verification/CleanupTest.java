@@ -198,6 +198,18 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
+  void findsACheckpointPartThatALateWriteCreatedAgain() {
+    loop.await(startClient().getEngine().writeCheckpoint());
+    String manifestKey = model.protection.getCheckpointKeys().get(0);
+    createGarbage();
+    assertThat(runCleanup(NO_RETENTION).sampleKeys()).contains(manifestKey);
+    storage.objects.put(StoredTable.PREFIX + manifestKey, new byte[0]).join();
+
+    assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).sampleKeys())
+        .containsExactly(manifestKey);
+  }
+
+  @Test
   void deletesNoLiveFileWhenItsVersionExpiresDuringAFullSweep() {
     cluster.partByteCount = 128;
     List<DataFile> oldFiles = List.of(appendAndClose("a"), appendAndClose("b"));

@@ -118,6 +118,10 @@ class LeaseExpiryTest extends ScenarioTest {
     CheckedTable table = openTable();
     prepareRewrite(table, merge);
     table.client.node().crash();
+    // The next object with a right timestamp is then close to the head.
+    appendAndClose("b");
+    appendAndClose("b");
+    appendAndClose("b");
     storage.clockOffset = Duration.ZERO;
     appendAndClose("b");
     loop.advanceTime(Duration.ofMinutes(11));

@@ -30,6 +30,9 @@ import java.util.concurrent.CompletableFuture;
 final class ClosedLeaseSweep {
   private static final int LEASES_PER_STEP = 2000;
 
+  /** Listings are slow, and thousands of writers close about a hundred leases a second. */
+  private static final int CONCURRENT_LEASE_COUNT = 256;
+
   /** A lease's objects, split by whether a record consumed their upload. */
   private record Listing(Lease lease, List<ObjectInfo> consumedData, List<ObjectInfo> unconsumed) {
     boolean matchesDigest() {
@@ -71,7 +74,7 @@ final class ClosedLeaseSweep {
     LogRecord.Builder progress =
         LogRecord.newBuilder()
             .setRecordCleanup(CleanupProgress.newBuilder().setSweptSequence(throughSequence));
-    return Futures.mapConcurrently(pendingLeases, CleanupContext.CONCURRENCY, this::listLease)
+    return Futures.mapConcurrently(pendingLeases, CONCURRENT_LEASE_COUNT, this::listLease)
         .thenCompose(
             listings -> deleteOrphans(listings).thenCompose(unused -> deleteSkippedFiles(listings)))
         .thenCompose(unused -> context.commitRecord(progress))
@@ -90,7 +93,12 @@ final class ClosedLeaseSweep {
                       classifyObjects(objects, listing);
                       return completedFuture(null);
                     }))
-        .thenApply(unused -> listing);
+        .thenApply(
+            unused -> {
+              // The usual case needs no keys, and a backlog of large commits would fill the heap.
+              boolean needsKeys = !listing.matchesDigest() || mayHaveSkippedFiles(lease);
+              return needsKeys ? listing : new Listing(lease, List.of(), listing.unconsumed());
+            });
   }
 
   private synchronized void classifyObjects(List<ObjectInfo> objects, Listing listing) {
@@ -151,8 +159,7 @@ final class ClosedLeaseSweep {
     Set<String> keys = new HashSet<>();
     long firstSequence = deletedThrough.getSequence() + 1;
     for (Listing listing : listings) {
-      if (!listing.consumedData().isEmpty()
-          && listing.lease().getFirstCommitSequence() <= deletedThrough.getSequence()) {
+      if (!listing.consumedData().isEmpty() && mayHaveSkippedFiles(listing.lease())) {
         listing.consumedData().forEach(object -> keys.add(object.key()));
         firstSequence = Math.min(firstSequence, listing.lease().getFirstCommitSequence());
       }
@@ -164,6 +171,11 @@ final class ClosedLeaseSweep {
             deletedThrough.getSequence(),
             file -> removed.addRemovals(file, 0, deletedThrough.getVersion()))
         .thenCompose(unused -> removed.deleteFiles());
+  }
+
+  private boolean mayHaveSkippedFiles(Lease lease) {
+    return lease.getFirstCommitSequence()
+        <= snapshot.getProgress().getDeletedThrough().getSequence();
   }
 
   private static boolean usesAnyLease(Entry entry, Set<Long> leaseIds) {
