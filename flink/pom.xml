@@ -85,7 +85,6 @@
               <artifactSet>
                 <excludes>
                   <exclude>io.airlift:*</exclude>
-                  <exclude>org.locationtech.jts:*</exclude>
                   <exclude>org.slf4j:*</exclude>
                   <exclude>org.xerial.snappy:*</exclude>
                 </excludes>
@@ -104,10 +103,42 @@
                   <shadedPattern>io.tablelog.shaded.org.apache.parquet</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>org.locationtech.jts</pattern>
+                  <shadedPattern>io.tablelog.shaded.org.locationtech.jts</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>shaded.parquet</pattern>
                   <shadedPattern>io.tablelog.shaded.shaded.parquet</shadedPattern>
                 </relocation>
               </relocations>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-shaded-jar</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>*IT</include>
+              </includes>
+              <classesDirectory>${project.build.directory}/${project.artifactId}.jar</classesDirectory>
+              <classpathDependencyExcludes>
+                <exclude>com.github.luben:*</exclude>
+                <exclude>io.airlift:*</exclude>
+                <exclude>io.grpc:*</exclude>
+                <exclude>io.tablelog:*</exclude>
+                <exclude>org.apache.hadoop:*</exclude>
+                <exclude>org.apache.parquet:*</exclude>
+                <exclude>org.locationtech.jts:*</exclude>
+                <exclude>software.amazon.awssdk:*</exclude>
+              </classpathDependencyExcludes>
             </configuration>
           </execution>
         </executions>

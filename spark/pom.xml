@@ -87,6 +87,29 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-shaded-jar</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>*IT</include>
+              </includes>
+              <classesDirectory>${project.build.directory}/${project.artifactId}.jar</classesDirectory>
+              <classpathDependencyExcludes>
+                <exclude>io.grpc:*</exclude>
+                <exclude>io.tablelog:*</exclude>
+                <exclude>software.amazon.awssdk:*</exclude>
+              </classpathDependencyExcludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

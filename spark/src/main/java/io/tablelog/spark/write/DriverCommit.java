@@ -36,23 +36,23 @@ final class DriverCommit {
     if (replacement != null) {
       replacement.addReads(reads);
     }
-    TableWrite begun =
+    this.write =
         replacement == null && reads.isEmpty()
             ? target.table().beginAppend()
             : reads.beginTransaction();
-    this.write = begun;
-    DriverResources.getCurrent()
-        .runAfterExecution(
-            () -> {
-              if (begun instanceof Transaction transaction) {
-                var unused = transaction.getAsync().close();
-              } else {
-                begun.close();
-              }
-            });
+    DriverResources.getCurrent().runAfterExecution(this::releaseLease);
     write.setOperation(operation);
     if (replacement != null && write instanceof Transaction transaction) {
       transaction.declare(replacement.getScope());
+    }
+  }
+
+  /** Ends the commit without blocking. It may be called repeatedly. */
+  void releaseLease() {
+    if (write instanceof Transaction transaction) {
+      var unused = transaction.getAsync().close();
+    } else {
+      write.close();
     }
   }
 
@@ -82,5 +82,6 @@ final class DriverCommit {
           committed.version(),
           committed.duplicate());
     }
+    releaseLease();
   }
 }

@@ -11,8 +11,8 @@ import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
 
-/** Runs the examples of docs/flink.md. */
-class GuideTest extends FlinkFixture {
+/** Runs the examples of docs/flink.md on the shaded jar. */
+class GuideIT extends FlinkFixture {
   private static String readExample(String language) throws IOException {
     return Files.readString(Path.of("../docs/flink.md"))
         .split("```" + language)[1]
@@ -32,7 +32,7 @@ class GuideTest extends FlinkFixture {
         .sinkTo(TablelogSink.builder(warehouse, "clicks").build())
         .uid("clicks");
     environment.execute();
-    assertThat(Files.readString(Path.of("src/test/java/io/tablelog/flink/GuideTest.java")))
+    assertThat(Files.readString(Path.of("src/test/java/io/tablelog/flink/GuideIT.java")))
         .containsIgnoringWhitespaces(readExample("java"));
 
     TableEnvironment tables = TableEnvironment.create(createConfiguration());

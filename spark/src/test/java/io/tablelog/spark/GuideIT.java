@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 
-/** Runs the examples of docs/spark.md. */
-class GuideTest extends SparkFixture {
+/** Runs the examples of docs/spark.md on the shaded jar. */
+class GuideIT extends SparkFixture {
   private static List<String> readExamples(String language) throws IOException {
     return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
         .matcher(Files.readString(Path.of("../docs/spark.md")))
@@ -39,7 +39,7 @@ class GuideTest extends SparkFixture {
         .awaitTermination();
 
     assertThat(queryRows("SELECT user_id, tag FROM tags_copy")).containsExactly("2,loyal", "3,new");
-    assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideTest.java")))
+    assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
         .containsIgnoringWhitespaces(readExamples("java").toArray(String[]::new));
   }
 }
