@@ -33,8 +33,8 @@
     <module>flink</module>
     <module>cli</module>
     <module>bench</module>
-    <module>architecture</module>
     <module>bench-peers</module>
+    <module>architecture</module>
   </modules>
 
   <properties>

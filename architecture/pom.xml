@@ -27,7 +27,8 @@
     <!-- These only order the build: the test reads each module's class directory. -->
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-bench</artifactId>
+      <artifactId>tablelog-bench-peers</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>

@@ -23,6 +23,16 @@
       </includes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.basedir}/../flink/target/tablelog-flink.jar</source>
+      <outputDirectory>connectors</outputDirectory>
+    </file>
+    <file>
+      <source>${project.basedir}/../spark/target/tablelog-spark.jar</source>
+      <outputDirectory>connectors</outputDirectory>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

@@ -24,6 +24,29 @@
       <groupId>io.tablelog</groupId>
       <artifactId>tablelog-bench</artifactId>
     </dependency>
+    <!-- These only order the build: the archive holds the shaded jars outside lib. -->
+    <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-flink</artifactId>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-spark</artifactId>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

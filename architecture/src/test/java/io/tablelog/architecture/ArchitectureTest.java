@@ -46,7 +46,8 @@ class ArchitectureTest {
           entry("spark", List.of("jobs")),
           entry("flink", List.of("jobs")),
           entry("cli", List.of("data", "server", "simulator")),
-          entry("bench", List.of("cli")));
+          entry("bench", List.of("cli")),
+          entry("bench-peers", List.of("bench")));
 
   private static JavaClasses classes;
 

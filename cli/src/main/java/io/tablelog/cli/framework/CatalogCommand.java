@@ -17,8 +17,7 @@ public abstract class CatalogCommand extends BaseCommand {
             .setEnvironment(options.getEnvironment())
             .setServers(options.getServers())
             .setRequestTimeout(options.getTimeout());
-    options.findToken().ifPresent(builder::setToken);
-    options.findTrustedCertificates().ifPresent(builder::setTrustedCertificates);
+
     try (Catalog catalog = builder.build()) {
       runWithCatalog(catalog);
     }
