@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import io.tablelog.storage.StorageException;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -135,8 +137,7 @@ public final class AsyncCatalog {
   public CompletableFuture<List<String>> listTables() {
     return Failures.guard(
         () ->
-            warehouse
-                .listDirectories("")
+            listDirectories()
                 .thenCompose(
                     names ->
                         Futures.mapConcurrently(names, LIST_CONCURRENCY, this::findReadableTable))
@@ -197,7 +198,14 @@ public final class AsyncCatalog {
         .thenAccept(unused -> {});
   }
 
-  private CompletableFuture<Optional<String>> findReadableTable(String name) {
+  private CompletableFuture<List<String>> listDirectories() {
+CompletableFuture<List<String>> names = warehouse.listDirectories("").copy();
+Scheduler.Cancellable deadline = scheduler.schedule(settings.requestTimeout(), () -> names.completeExceptionally(new StorageException(
+"Warehouse %s was not listed within the request timeout of %d ms".formatted(warehouse.getLocation(""), settings.requestTimeout().toMillis()), true)));
+return names.whenComplete((listed, failure) -> deadline.cancel());
+}
+
+private CompletableFuture<Optional<String>> findReadableTable(String name) {
     if (!TableNames.isValid(name)) {
       return completedFuture(Optional.empty());
     }

@@ -49,7 +49,7 @@ public final class RetryingTableService implements TableService {
         new AtomicReference<>(CommitResponse.getDefaultInstance());
     return Futures.loop(
             () ->
-                retry(() -> delegate.commit(request))
+                retry(request.getTable(), () -> delegate.commit(request))
                     .thenCompose(
                         response -> {
                           last.set(response);
@@ -69,22 +69,22 @@ public final class RetryingTableService implements TableService {
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return retry(() -> delegate.checkConflicts(request));
+    return retry(request.getTable(), () -> delegate.checkConflicts(request));
   }
 
   @Override
   public CompletableFuture<ReadResponse> read(ReadRequest request) {
-    return retry(() -> delegate.read(request));
+    return retry(request.getTable(), () -> delegate.read(request));
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return retry(() -> delegate.readChanges(request));
+    return retry(request.getTable(), () -> delegate.readChanges(request));
   }
 
-  private <R> CompletableFuture<R> retry(Supplier<CompletableFuture<R>> attempt) {
+  private <R> CompletableFuture<R> retry(String table, Supplier<CompletableFuture<R>> attempt) {
     RetriedCall<R> call = new RetriedCall<>(attempt);
-    Scheduler.Cancellable deadline = scheduler.schedule(timeout, call::expire);
+    Scheduler.Cancellable deadline = scheduler.schedule(timeout, () -> call.expire(table));
     call.send(INITIAL_BACKOFF);
     return call.result.whenComplete((response, failure) -> deadline.cancel());
   }
@@ -121,13 +121,13 @@ public final class RetryingTableService implements TableService {
                   });
     }
 
-    void expire() {
+    void expire(String table) {
       ServiceException cause = lastFailure;
       String message =
-          "No answer within the request timeout of %d ms".formatted(timeout.toMillis());
+          "Table %s did not answer within the request timeout of %d ms".formatted(table, timeout.toMillis());
       result.completeExceptionally(
           cause == null
-              ? new ServiceException(Code.STORAGE_UNAVAILABLE, message)
+              ? new ServiceException(Code.STORAGE_UNAVAILABLE, message + "; its storage may be unreachable")
               : new ServiceException(cause.getCode(), message + ": " + cause.getMessage(), cause));
     }
   }
