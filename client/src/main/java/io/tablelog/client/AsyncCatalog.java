@@ -1,7 +1,5 @@
 package io.tablelog.client;
 
-import io.tablelog.storage.StorageException;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,6 +24,7 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
+import io.tablelog.storage.StorageException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -199,13 +198,21 @@ public final class AsyncCatalog {
   }
 
   private CompletableFuture<List<String>> listDirectories() {
-CompletableFuture<List<String>> names = warehouse.listDirectories("").copy();
-Scheduler.Cancellable deadline = scheduler.schedule(settings.requestTimeout(), () -> names.completeExceptionally(new StorageException(
-"Warehouse %s was not listed within the request timeout of %d ms".formatted(warehouse.getLocation(""), settings.requestTimeout().toMillis()), true)));
-return names.whenComplete((listed, failure) -> deadline.cancel());
-}
+    CompletableFuture<List<String>> names = warehouse.listDirectories("").copy();
+    Scheduler.Cancellable deadline =
+        scheduler.schedule(
+            settings.requestTimeout(),
+            () ->
+                names.completeExceptionally(
+                    new StorageException(
+                        "Warehouse %s was not listed within the request timeout of %d ms"
+                            .formatted(
+                                warehouse.getLocation(""), settings.requestTimeout().toMillis()),
+                        true)));
+    return names.whenComplete((listed, failure) -> deadline.cancel());
+  }
 
-private CompletableFuture<Optional<String>> findReadableTable(String name) {
+  private CompletableFuture<Optional<String>> findReadableTable(String name) {
     if (!TableNames.isValid(name)) {
       return completedFuture(Optional.empty());
     }

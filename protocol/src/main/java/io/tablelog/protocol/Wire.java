@@ -18,7 +18,7 @@ import java.util.Objects;
 /** The headers, limits and error encoding that clients and servers share. */
 public final class Wire {
   /** The largest request. Long file lists are staged in storage, and do not count. */
-  public static final int MAX_REQUEST_BYTE_COUNT = 16 << 20;
+  public static final int MAX_REQUEST_BYTE_COUNT = 4 << 20;
 
   /** The header that carries {@link #BEARER_PREFIX} and the token. */
   public static final Metadata.Key<String> AUTHORIZATION =

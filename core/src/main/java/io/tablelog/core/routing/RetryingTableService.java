@@ -124,10 +124,12 @@ public final class RetryingTableService implements TableService {
     void expire(String table) {
       ServiceException cause = lastFailure;
       String message =
-          "Table %s did not answer within the request timeout of %d ms".formatted(table, timeout.toMillis());
+          "Table %s did not answer within the request timeout of %d ms"
+              .formatted(table, timeout.toMillis());
       result.completeExceptionally(
           cause == null
-              ? new ServiceException(Code.STORAGE_UNAVAILABLE, message + "; its storage may be unreachable")
+              ? new ServiceException(
+                  Code.STORAGE_UNAVAILABLE, message + "; its storage may be unreachable")
               : new ServiceException(cause.getCode(), message + ": " + cause.getMessage(), cause));
     }
   }

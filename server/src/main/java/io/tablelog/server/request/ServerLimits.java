@@ -2,8 +2,6 @@ package io.tablelog.server.request;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.protocol.Wire;
-
 /**
  * The bounds beyond which a server answers "overloaded" at once.
  *
@@ -28,7 +26,7 @@ public record ServerLimits(
     long heapByteCount = Runtime.getRuntime().maxMemory();
     return new ServerLimits(
         (int) Math.min(50_000, heapByteCount / HEAP_BYTES_PER_PENDING_REQUEST),
-        Math.max(Wire.MAX_REQUEST_BYTE_COUNT + (4L << 20), heapByteCount / 16),
+        heapByteCount / 8,
         200_000);
   }
 }

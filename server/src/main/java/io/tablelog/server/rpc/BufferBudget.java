@@ -17,6 +17,12 @@ final class BufferBudget extends ServerStreamTracer.Factory {
   private static final Context.Key<Account> ACCOUNT = Context.key("tablelog-buffer-account");
   private static final int SMALL_BYTE_COUNT = 8 << 10;
 
+  /** Roughly the heap that one encoded byte of a predicate takes once it is decoded. */
+  private static final int PREDICATE_EXPANSION = 24;
+
+  /** Long file lists are staged, so a request's bytes beyond this are assumed to be predicates. */
+  private static final int MAX_FILE_BYTE_COUNT = 512 << 10;
+
   private final long maxByteCount;
   private final AtomicLong usedByteCount = new AtomicLong();
 
@@ -41,6 +47,8 @@ final class BufferBudget extends ServerStreamTracer.Factory {
   /** The bytes of one call. */
   final class Account extends ServerStreamTracer {
     private volatile Runnable refuseRequest = () -> {};
+    private long requestByteCount;
+    private long assumedPredicateByteCount;
     private long byteCount;
     private long chargedByteCount;
     private boolean closed;
@@ -65,6 +73,13 @@ final class BufferBudget extends ServerStreamTracer.Factory {
       return !closed;
     }
 
+    /** Counts the decoded form of the request's predicates, given their encoded size so far. */
+    synchronized boolean tryChargePredicates(long predicateByteCount) {
+      long addedByteCount = Math.max(0, predicateByteCount - assumedPredicateByteCount);
+      assumedPredicateByteCount += addedByteCount;
+      return tryCharge(addedByteCount * PREDICATE_EXPANSION);
+    }
+
     @Override
     public Context filterContext(Context context) {
       return context.withValue(ACCOUNT, this);
@@ -72,7 +87,9 @@ final class BufferBudget extends ServerStreamTracer.Factory {
 
     @Override
     public void inboundWireSize(long arrivedByteCount) {
-      if (!tryCharge(arrivedByteCount)) {
+      requestByteCount += arrivedByteCount;
+      if (!tryCharge(arrivedByteCount)
+          || !tryChargePredicates(requestByteCount - MAX_FILE_BYTE_COUNT)) {
         refuseRequest.run();
       }
     }

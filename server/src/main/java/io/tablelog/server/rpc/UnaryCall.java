@@ -7,6 +7,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.Wire;
@@ -47,6 +48,9 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   @Override
   public void onMessage(Q request) {
     received = true;
+    if (!account.tryChargePredicates(countPredicateBytes(request))) {
+      refuseForMemory();
+    }
     if (answered.get()) {
       return;
     }
@@ -71,6 +75,13 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
     if (!received) {
       refuse(ServiceException.Code.INVALID_REQUEST, "The call has no request message");
     }
+  }
+
+  private static long countPredicateBytes(Object request) {
+    if (request instanceof CommitRequest commit) {
+      return commit.getSerializedSize() - commit.getRecord().getEntry().getSerializedSize();
+    }
+    return ((Message) request).getSerializedSize();
   }
 
   private void refuseForMemory() {
