@@ -41,6 +41,7 @@ class TransactionTest extends DirectModeFixture {
           .isInstanceOfSatisfying(
               CommitConflictException.class,
               conflict -> {
+                assertThat(conflict).hasMessageContaining("tag=b");
                 assertThat(conflict.getConflictingVersion()).isEqualTo(3);
                 assertThat(conflict.getConflictingFiles()).isEqualTo(phantom);
               });

@@ -117,13 +117,12 @@ final class ReadSet {
         Iterables.limit(Iterables.filter(candidates, conflicts::test), MAXIMUM_REPORTED_FILE_COUNT);
     return Refusals.create(
             Refusal.Reason.CONFLICT,
-            "Version %d (%s by writerId=%s) changed file %s in partition %s, which this transaction"
+            "Version %d (%s by writerId=%s) changed file %s, which this transaction"
                 + " %s, after readVersion=%d",
             entry.getVersion(),
             entry.getOperation(),
             entry.getBatch().getWriterId(),
             first.getPath(),
-            first.getPartition(),
             relation,
             readVersion)
         .toBuilder()

@@ -20,6 +20,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ConflictResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.Refusal;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -102,7 +103,14 @@ public final class TableEngine implements TableService {
 
   @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-    return serve(estimateByteCount(request), () -> commitLoop.submit(request));
+    return serve(estimateByteCount(request), () -> commitLoop.submit(request))
+        .thenApply(
+            response ->
+                response.hasRefusal()
+                    ? response.toBuilder()
+                        .setRefusal(describeRefusal(response.getRefusal()))
+                        .build()
+                    : response);
   }
 
   @Override
@@ -111,7 +119,11 @@ public final class TableEngine implements TableService {
         .thenApply(
             refusal ->
                 refusal
-                    .map(found -> ConflictResponse.newBuilder().setRefusal(found).build())
+                    .map(
+                        found ->
+                            ConflictResponse.newBuilder()
+                                .setRefusal(describeRefusal(found))
+                                .build())
                     .orElse(ConflictResponse.getDefaultInstance()));
   }
 
@@ -220,6 +232,10 @@ public final class TableEngine implements TableService {
     return queuedByteCount.get() == 0
         && awaitCheckpoint().isDone()
         && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
+  }
+
+  private Refusal describeRefusal(Refusal refusal) {
+    return RefusalText.appendPartitions(refusal, follower.getState().getHeader());
   }
 
   private CompletableFuture<CommitResponse> commitRecord(LogRecord record) {

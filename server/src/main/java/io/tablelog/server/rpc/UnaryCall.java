@@ -79,7 +79,7 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
 
   private static long countPredicateBytes(Object request) {
     if (request instanceof CommitRequest commit) {
-      return commit.getSerializedSize() - commit.getRecord().getEntry().getSerializedSize();
+      return (long) commit.getSerializedSize() - commit.getRecord().getEntry().getSerializedSize();
     }
     return ((Message) request).getSerializedSize();
   }
