@@ -36,6 +36,30 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
+  void retainsAVersionThatTheStoreStampedInThePast() {
+    storage.clockOffset = Duration.ofDays(-400);
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    storage.clockOffset = Duration.ZERO;
+    assertThat(runCleanup(CleanupOptions.DEFAULT).countDeletedObjects()).isZero();
+
+    loop.advanceTime(Duration.ofDays(7));
+    assertThat(runCleanup(CleanupOptions.DEFAULT).sampleKeys()).containsExactly(file.getPath());
+  }
+
+  @Test
+  void expiresVersionsAfterOneThatItsWriterStampedInTheFuture() {
+    CheckedTable writer = openTable();
+    writer.client.node().clockOffset = Duration.ofDays(400);
+    appendRow(writer, "a");
+    loop.await(writer.client.catalog().close());
+    deleteRows("a");
+    loop.advanceTime(Duration.ofDays(8));
+
+    assertThat(runCleanup(CleanupOptions.DEFAULT).removedFileCount()).isEqualTo(1);
+  }
+
+  @Test
   void writesNothingWhenThereIsNothingToDo() {
     createGarbage();
     runCleanup(NO_RETENTION);

@@ -131,8 +131,9 @@ final class FaultInjector {
       return;
     }
     if (error.isNegative()) {
-      // The store's timestamps define the age of versions, so those stamped now expire early.
+      // Only the writer's timestamp then bounds an age, and a delayed write lands long after it.
       simulation.cluster.model.protection.minimumRetention = Duration.ZERO;
+
       simulation.cluster.model.protection.minimumLeaseAgeRatio = 0.5;
     }
     toggleFault(on -> storage.clockOffset = on ? error : Duration.ZERO);

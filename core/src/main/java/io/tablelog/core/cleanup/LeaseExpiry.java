@@ -49,9 +49,9 @@ final class LeaseExpiry {
     Duration grace = Comparators.min(context.options().leaseGrace(), timeout.dividedBy(2));
     // A dry run does not wait, so it reports only the leases whose whole timeout has passed.
     Duration markAge = context.options().dryRun() ? timeout : timeout.minus(grace);
-    return clock
-        .countOldObjects(
-            leases.size(), index -> leases.get((int) index).getRenewedSequence(), markAge)
+    return StoreClock.countOldObjects(
+            leases.size(),
+            index -> clock.isOld(leases.get((int) index).getRenewedSequence(), markAge))
         .thenCompose(count -> filterLeases(leases.subList(0, count.intValue()), this::markLease))
         .thenCompose(marked -> filterLeases(marked, lease -> confirmAge(lease, timeout, grace)))
         .thenCompose(

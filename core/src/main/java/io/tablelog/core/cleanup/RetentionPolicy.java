@@ -42,9 +42,9 @@ record RetentionPolicy(LogReader log, StoreClock clock, Duration period) {
     return LogSearch.findVersion(log, state.getSequence(), nextVersion)
         .thenCompose(
             first ->
-                clock
-                    .countOldObjects(
-                        state.getSequence() - first + 1, index -> first + index, period)
+                StoreClock.countOldObjects(
+                        state.getSequence() - first + 1,
+                        index -> clock.isOldByBothTimestamps(first + index, period))
                     .thenCompose(
                         count ->
                             count == 0

@@ -10,13 +10,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
- * Measures the age of log objects from their modification times. An object is old only if it is so
- * by both the store's clock and this process's. Reading the store's clock takes a write, which is
- * made only after the local clock has found an old object.
+ * Measures the age of log objects. An object is old only if it is so by both the store's clock and
+ * this process's. Reading the store's clock takes a write, which is made only after the local clock
+ * has found an old object.
  */
 final class StoreClock {
   private static final String PROBE_KEY = "cleanup_clock";
@@ -28,8 +28,14 @@ final class StoreClock {
       Suppliers.memoize(this::confirmTime);
 
   StoreClock(CleanupContext context, long headSequence) {
-    this.headSequence = headSequence;
     this.context = context;
+    this.headSequence = headSequence;
+  }
+
+  /** Returns how many of {@code count} objects, indexed from 0 by descending age, are old. */
+  static CompletableFuture<Long> countOldObjects(
+      long count, LongFunction<CompletableFuture<Boolean>> isOld) {
+    return search(0, count, isOld);
   }
 
   /** Completes when the store has accepted a write. */
@@ -37,60 +43,56 @@ final class StoreClock {
     return context.engine().getStore().put(PROBE_KEY, new byte[0]);
   }
 
-  /**
-   * Returns how many of {@code count} log objects are at least {@code age} old.
-   *
-   * @param sequenceAt maps an index from 0 to a sequence, in ascending order
-   */
-  CompletableFuture<Long> countOldObjects(long count, LongUnaryOperator sequenceAt, Duration age) {
-    return isOld(sequenceAt.applyAsLong(0), age)
-        .thenCompose(old -> old ? search(1, count, sequenceAt, age) : completedFuture(0L));
-  }
-
+  /** Returns whether the object's modification time is at least {@code age} ago. */
   CompletableFuture<Boolean> isOld(long sequence, Duration age) {
-    return isOld(sequence, 1, age);
+    return compareAge(sequence, 1, age, this::readStoreTime);
   }
 
-  private CompletableFuture<Boolean> isOld(long sequence, long step, Duration age) {
-    return readModificationTime(LogFile.getKey(sequence))
+  /**
+   * Like {@link #isOld}, but the writer's timestamp must agree. This guards against a store whose
+   * clock was behind when it stamped the object.
+   */
+  CompletableFuture<Boolean> isOldByBothTimestamps(long sequence, Duration age) {
+    return isOld(sequence, age)
         .thenCompose(
-            storedTime -> {
+            old ->
+                old ? compareAge(sequence, 1, age, this::readWriterTime) : completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> compareAge(
+      long sequence, long step, Duration age, LongFunction<CompletableFuture<Instant>> timestamps) {
+    return timestamps
+        .apply(sequence)
+        .thenCompose(
+            timestamp -> {
               Instant localTime = context.scheduler().getWallTime();
-              if (storedTime.isAfter(localTime.plus(MAX_SKEW))) {
-                // If the clocks agree now, the store's was wrong then. A later object bounds the
-                // age.
+              if (timestamp.isAfter(localTime.plus(MAX_SKEW))) {
+                // If the clocks agree now, the timestamp is wrong. A later object bounds the age.
+                long laterSequence = Math.min(sequence + step, headSequence);
                 return confirmedTime
                     .get()
                     .thenCompose(
                         time ->
-                            sequence >= headSequence
-                                ? completedFuture(false)
-                                : isOld(Math.min(sequence + step, headSequence), 2 * step, age));
+                            laterSequence > sequence
+                                ? compareAge(laterSequence, 2 * step, age, timestamps)
+                                : completedFuture(false));
               }
-              // S3 truncates modification times to seconds.
-              Instant createdBy =
-                  storedTime.get(ChronoField.NANO_OF_SECOND) == 0
-                      ? storedTime.plusSeconds(1)
-                      : storedTime;
-              return hasElapsed(createdBy, localTime, age)
-                  ? confirmedTime.get().thenApply(time -> hasElapsed(createdBy, time, age))
+              return hasElapsed(timestamp, localTime, age)
+                  ? confirmedTime.get().thenApply(time -> hasElapsed(timestamp, time, age))
                   : completedFuture(false);
             });
   }
 
-  /** Searches [low, high), in growing steps from the start, since old objects are usually few. */
-  private CompletableFuture<Long> search(
-      long low, long high, LongUnaryOperator sequenceAt, Duration age) {
+  /** Searches [low, high) in growing steps from index 0, since old objects are usually few. */
+  private static CompletableFuture<Long> search(
+      long low, long high, LongFunction<CompletableFuture<Boolean>> isOld) {
     if (low == high) {
       return completedFuture(low);
     }
     long probe = Math.min(4 * low, (low + high) >>> 1);
-    return isOld(sequenceAt.applyAsLong(probe), age)
-        .thenCompose(
-            old ->
-                old
-                    ? search(probe + 1, high, sequenceAt, age)
-                    : search(low, probe, sequenceAt, age));
+    return isOld
+        .apply(probe)
+        .thenCompose(old -> old ? search(probe + 1, high, isOld) : search(low, probe, isOld));
   }
 
   private CompletableFuture<Instant> confirmTime() {
@@ -109,6 +111,20 @@ final class StoreClock {
               }
               return Comparators.min(startTime, storeTime);
             });
+  }
+
+  /** Rounds up, because S3 truncates modification times to seconds. */
+  private CompletableFuture<Instant> readStoreTime(long sequence) {
+    return readModificationTime(LogFile.getKey(sequence))
+        .thenApply(time -> time.get(ChronoField.NANO_OF_SECOND) == 0 ? time.plusSeconds(1) : time);
+  }
+
+  private CompletableFuture<Instant> readWriterTime(long sequence) {
+    return context
+        .engine()
+        .getLog()
+        .read(sequence)
+        .thenApply(file -> Instant.ofEpochMilli(file.body().getTimestampMs()));
   }
 
   private CompletableFuture<Instant> readModificationTime(String key) {
