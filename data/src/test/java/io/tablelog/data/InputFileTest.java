@@ -42,6 +42,7 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("k=v [1]*.csv", CSV.strip(), "UTF-8"),
         Arguments.of("excel.CSV", "\ufeff" + semicolons.replace("\n", "\r\n") + ";;;\r\n", "UTF-8"),
         Arguments.of("unicode.txt", "\ufeff" + semicolons.replace(';', '\t'), "UTF-16LE"),
+        Arguments.of("spaces.csv", CSV.replace(",", ", ").replace("a, b", "a,b"), "UTF-8"),
         Arguments.of("blank.csv", CSV.replace("\n", "\n\n"), "UTF-8"),
         Arguments.of("trailing.csv", CSV.replace("\n", ",\n"), "UTF-8"),
         Arguments.of(
@@ -77,6 +78,7 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("a.csv", "id,tag,TAG\n1,a,b\n", "TAG"),
         Arguments.of("a.csv", "tag\na\n", "required column 'id' is missing"),
         Arguments.of("a.csv", "", "empty"),
+        Arguments.of("a.csv", "id,tag\r\n1,a\n2,b\r\n", "line endings"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"tag\": 5}\n", "row 2, column 'tag'"),
         Arguments.of("a.jsonl", "{\"id\": 9007199254740993.0}\n", "row 1, column 'id'"),
         Arguments.of(

@@ -18,7 +18,7 @@ final class RedoOptions {
       names = "--max-rounds",
       order = 71,
       paramLabel = "N",
-      description = "Give up after this many conflicts (default: ${DEFAULT-VALUE}).")
+      description = "Fail after this many conflicts (default: ${DEFAULT-VALUE}).")
   private int maxRoundCount = RedoPolicy.DEFAULT.maxRoundCount();
 
   RedoPolicy getPolicy() {

@@ -16,7 +16,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +23,6 @@ import java.util.stream.Stream;
 
 /** Determines the format, the dialect and the columns of an input file. */
 final class InputFileOpener {
-  private static final int MAX_RECORD_BYTE_COUNT = 16 << 20;
 
   private final Session session;
   private final Schema schema;
@@ -97,34 +95,42 @@ final class InputFileOpener {
     checkArgument(path.toFile().length() > 0, "the file is empty; expected a header");
     // Only the delimiter is detected: a guessed comment character or header line would drop rows.
     String dialect =
-        "header = true, quote = '\"', escape = '\"', comment = '', skip = %s, max_line_size = %s"
-            .formatted(options.skippedLineCount(), MAX_RECORD_BYTE_COUNT);
+        "quote = '\"', escape = '\"', comment = '', skip = " + options.skippedLineCount();
+    String paths = Sql.formatPaths(List.of(path));
+    String lenient =
+        dialect
+            + ", header = false, all_varchar = true, ignore_errors = true, sample_size = 2048"
+            + (options.delimiter().isEmpty() ? "" : ", delim = " + quoteText(options.delimiter()));
     String delimiter =
-        options.delimiter().isEmpty() ? "" : ", delim = " + quoteText(options.delimiter());
-    List<Map.Entry<String, String>> header =
-        session.queryRows(
-            "SELECT unnest(Columns).name, Delimiter FROM sniff_csv(%s[1], %s%s, all_varchar = true, ignore_errors = true)"
-                .formatted(Sql.formatPaths(List.of(path)), dialect, delimiter),
-            row -> Map.entry(row.getString(1), row.getString(2)));
+        session
+            .queryTexts("SELECT Delimiter FROM sniff_csv(%s[1], %s)".formatted(paths, lenient))
+            .get(0);
+    List<String> header =
+        session.queryTexts(
+            "SELECT coalesce(unnest([*COLUMNS(*)]), '') FROM (FROM read_csv(%s, %s, hive_partitioning = false) LIMIT 1)"
+                .formatted(paths, lenient));
+    checkArgument(!header.isEmpty(), "the header is missing");
+    if (header.size() > 1 && header.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
+      // The header shows that a space follows each delimiter, and so is not part of a value.
+      delimiter += " ";
+    }
     List<InputFile.Column> columns = new ArrayList<>();
-    for (Map.Entry<String, String> entry : header) {
-      String name = entry.getKey();
-      boolean blank = name.matches("column[0-9]+") && schema.findField(name).isEmpty();
+    for (String name : header) {
       String field = "c" + columns.size();
       String value =
           options.nullText().isEmpty()
               ? field
               : "nullif(" + field + ", " + quoteText(options.nullText()) + ")";
-      columns.add(new InputFile.Column(blank ? "" : name, value, InputType.TEXT));
+      columns.add(
+          new InputFile.Column(
+              schema.findField(name).isPresent() ? name : name.strip(), value, InputType.TEXT));
     }
+    String names = Sql.formatPositionalNames(columns.size());
     String reader =
-        ", %s, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false)"
-            .formatted(
-                dialect,
-                quoteText(header.get(0).getValue()),
-                Sql.formatPositionalNames(columns.size()).replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
-    String filter = "coalesce(" + Sql.formatPositionalNames(columns.size()) + ") IS NOT NULL";
-    return new InputFile.Layout("FROM read_csv(", reader, columns, filter, options);
+        ", %s, header = true, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false)"
+            .formatted(dialect, quoteText(delimiter), names.replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
+    return new InputFile.Layout(
+        "FROM read_csv(", reader, columns, "coalesce(" + names + ") IS NOT NULL", options);
   }
 
   private InputFile.Layout describeJsonLines(Path path) {

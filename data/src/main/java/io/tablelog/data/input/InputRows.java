@@ -106,12 +106,12 @@ public final class InputRows {
                 "\\s*(Possible (fixes|Solution)|The search space used was)|\n\\s*\n\\s*file = ", 2)[
             0]
             .replaceAll("\\s*\n\\s*", "; ");
-    return new IllegalArgumentException(
-        label
-            + ": "
-            + cause
-            + (cause.contains("Invalid unicode") ? " Specify the file's encoding." : ""),
-        failure);
+    if (cause.contains("Invalid unicode")) {
+      cause += " Specify the file's encoding.";
+    } else if (cause.contains("when sniffing") || cause.contains("state machine")) {
+      cause = "the CSV has an unbalanced quote, mixes LF and CRLF line endings, or is not text";
+    }
+    return new IllegalArgumentException(label + ": " + cause, failure);
   }
 
   private String selectRows(List<InputFile> group, boolean numbered) {

@@ -115,8 +115,12 @@ final class ValueConverter {
     boolean keepsSpaces = type == PrimitiveType.STRING || type == PrimitiveType.BINARY;
     if (source.equals(InputType.TEXT)
         || (source.name().equals("VARCHAR") && !keepsSpaces && !type.isNested())) {
-      return ScalarConversions.parseText(
-          keepsSpaces ? value : "trim(" + value + ")", type, options);
+      String parsed = ScalarConversions.parseText(value, type, options);
+      // Trimming copies the text, so it is done only for the values that need it.
+      return keepsSpaces
+          ? parsed
+          : "coalesce(%s, %s)"
+              .formatted(parsed, ScalarConversions.parseText("trim(" + value + ")", type, options));
     }
     return type.isNested()
         ? convertContainer(value, source, field, path)

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits a copy-on-write job beside other writers. After a conflict it advances the read version
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * whole job at the last read version. The commit is checked like any other.
  */
 public final class RewriteLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(RewriteLoop.class);
+
   /** After a round this long, advancing is cheaper than sending a commit that may be refused. */
   private static final Duration LONG_ROUND = Duration.ofSeconds(2);
 
@@ -83,6 +87,10 @@ public final class RewriteLoop {
         return JobResult.create(committed, addedFiles, rewritesByInput.keySet(), round);
       } catch (CommitConflictException e) {
         if (lastRound) {
+          LOG.warn(
+              "The job had a conflict in each of {} rounds; reservation={}. A longer reservation lets it finish beside busy writers.",
+              round,
+              policy.reservation());
           throw e;
         }
       }
