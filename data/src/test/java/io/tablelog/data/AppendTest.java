@@ -19,7 +19,10 @@ import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -148,6 +151,15 @@ class AppendTest extends WarehouseTest {
     assertThatThrownBy(() -> rerun.commit(batch.withSourceId("b")))
         .isInstanceOf(SourceIdMismatchException.class);
     assertThat(readTable()).containsExactly("1");
+  }
+
+  @Test
+  void deletesTemporaryFilesOfKilledProcess() throws IOException {
+    Path abandoned = Files.createDirectories(directory.resolve("temporary/tablelog-engine-0-1"));
+    Files.createFile(abandoned.resolve("lock"));
+    configureEngine().build().close();
+    assertThat(abandoned).doesNotExist();
+    assertThat(queryRows("SELECT 1")).hasSize(1);
   }
 
   @Test

@@ -69,11 +69,12 @@ class ImportTest extends WarehouseTest {
     writeParquet("lake/p=1/0.parquet", "SELECT 1 AS id");
     Table table = catalog.createTable("t", engine.inferDefinition(getLocation()));
     assertThat(table.getDefinition()).hasToString("(id int, p bigint) partitioned by [p]");
-    engine.importFiles(table, getLocation()).commit(BatchId.of("import", 1));
+    engine.importFiles(table, getLocation()).commitWithoutBatchId();
     Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("lake"));
 
-    assertThat(engine.importFiles(table, getLocation()).commit(BatchId.of("import", 1)).duplicate())
+    assertThat(engine.importFiles(table, link.toString()).commitWithoutBatchId().duplicate())
         .isTrue();
+    writeParquet("lake/p=2/0.parquet", "SELECT 2 AS id");
     assertThatThrownBy(() -> engine.importFiles(table, link.toString()).commitWithoutBatchId())
         .isInstanceOf(FilesAlreadyAddedException.class);
     assertThat(readTable()).containsExactly("1|1");

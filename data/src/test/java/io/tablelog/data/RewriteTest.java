@@ -136,6 +136,20 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
+  void mergesMoreDataThanMemoryLimit() throws Exception {
+    engine.close();
+    engine = configureEngine().setThreadCount(2).setMemoryLimit(200 << 20).build();
+    Table table = createTable("id bigint, payload string");
+    String rows = "SELECT i AS id, repeat('%s', 100) || i AS payload FROM range(%s) r(i)";
+    appendFile(table, writeParquet("old.parquet", rows.formatted("a", "2000000")));
+    Path updates = writeParquet("new.parquet", rows.formatted("b", "500000, 2500000"));
+    engine.merge(table, RowSource.ofFiles(List.of(updates)), KEY).commitWithoutBatchId();
+    assertThat(
+            queryRows("SELECT count(*), count(*) FILTER (payload = repeat('b', 100) || id) FROM t"))
+        .containsExactly(List.of(2_500_000L, 2_000_000L));
+  }
+
+  @Test
   void deletesWholeFilesWithoutReadingThem() throws IOException {
     Table table = createFilledTable();
     for (DataFile file : table.getSnapshot().scanFiles(Predicates.equal("tag", "a"))) {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-  private final Path directory;
+  private final ScratchDirectory scratch;
   private final Properties properties = new Properties();
   private final FileStores fileStores;
   private final ProgressListener progress;
@@ -39,7 +39,7 @@ public final class Database implements AutoCloseable {
       Map<String, String> settings,
       FileStores fileStores,
       ProgressListener progress) {
-    this.directory = createDirectory(temporaryDirectory, "tablelog-");
+    this.scratch = new ScratchDirectory(temporaryDirectory);
     this.fileStores = fileStores;
     this.progress = progress;
     properties.putAll(settings);
@@ -53,7 +53,7 @@ public final class Database implements AutoCloseable {
   /** Opens a connection with its own temporary tables and files. */
   public Session openSession() {
     try {
-      return new Session(this, openConnection(), createDirectory(directory, "job-"));
+      return new Session(this, openConnection(), createDirectory(scratch.getPath(), "job-"));
     } catch (SQLException e) {
       throw Session.translateError(e);
     }
@@ -70,7 +70,8 @@ public final class Database implements AutoCloseable {
         rootConnection.close();
       }
     }
-    properties.setProperty("temp_directory", createDirectory(directory, "spill-").toString());
+    properties.setProperty(
+        "temp_directory", createDirectory(scratch.getPath(), "spill-").toString());
     rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
     return configureConnection(rootConnection.duplicate());
   }
@@ -124,7 +125,7 @@ public final class Database implements AutoCloseable {
       throw Session.translateError(e);
     } finally {
       fileStores.close();
-      deleteDirectory(directory);
+      scratch.close();
     }
   }
 }

@@ -1,5 +1,9 @@
 package io.tablelog.jobs.importing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
@@ -52,14 +56,27 @@ public final class ImportJob extends Job {
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
     ImportSource source = sourceSupplier.get();
+    return batch == null
+        ? new ImportJob(table, stores, () -> source, journalDirectory, progress)
+            .commit(deriveBatchId(source))
+        : importFiles(source, batch);
+  }
+
+  /** Makes a rerun on the same files a duplicate. With other files, the location is refused. */
+  private static BatchId deriveBatchId(ImportSource source) {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putString(source.directory(), UTF_8);
+    source
+        .files()
+        .forEach(file -> hasher.putString("\n" + file.key(), UTF_8).putLong(file.byteCount()));
+    return BatchId.of("import-" + hasher.hash(), 0);
+  }
+
+  private JobResult importFiles(ImportSource source, BatchId batch) {
     String name = ImportJournal.hashText(table.getLocation() + "\n" + source.directory());
     Path journalPath = journalDirectory.resolve("tablelog-import-" + name);
     try {
       List<DataFile> files = inspectFiles(source, table.getSnapshot().getDefinition(), journalPath);
-      Committed committed =
-          batch == null
-              ? table.importFiles(source.directory(), files)
-              : table.importFiles(source.directory(), files, batch);
+      Committed committed = table.importFiles(source.directory(), files, batch);
       Files.deleteIfExists(journalPath);
       return JobResult.create(committed, files, List.of(), 1);
     } catch (IOException e) {

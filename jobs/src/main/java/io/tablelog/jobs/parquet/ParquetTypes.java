@@ -47,7 +47,7 @@ public final class ParquetTypes {
     Object annotation =
         element.isSetLogicalType() ? element.getLogicalType() : element.getConverted_type();
     return new IllegalArgumentException(
-        "column '%s' has Parquet type %s %s, which a table file cannot have; append converts such files"
+        "column '%s' has Parquet type %s %s, which a table file cannot have; append can convert other numbers and timestamps"
             .formatted(field.getName(), element.getType(), annotation));
   }
 
