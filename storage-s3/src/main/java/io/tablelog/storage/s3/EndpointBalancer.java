@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Spreads requests over equivalent endpoints. The endpoint with the fewest requests in flight is
@@ -16,14 +18,27 @@ final class EndpointBalancer {
 
   private static final long FAILURE_PENALTY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** An endpoint that has answered none of its pending requests for this long gets no new ones. */
+  private static final long SILENCE_LIMIT_NANOS = Duration.ofMillis(500).toNanos();
+
   /** One bucket URL and its state, which the balancer's monitor guards. */
   static final class Endpoint {
     private final URI bucketUri;
     private int inFlightCount;
-    private long penaltyEndNanos = System.nanoTime();
+    private long penaltyEndNanos;
+    private long silenceStartNanos;
 
-    private Endpoint(URI bucketUri) {
+    private Endpoint(URI bucketUri, long nowNanos) {
+      this.penaltyEndNanos = nowNanos;
       this.bucketUri = bucketUri;
+    }
+
+    private boolean isPenalized(long nowNanos) {
+      return nowNanos - penaltyEndNanos < 0;
+    }
+
+    private boolean isSilent(long nowNanos) {
+      return inFlightCount > 0 && nowNanos - silenceStartNanos > SILENCE_LIMIT_NANOS;
     }
 
     URI getBucketUri() {
@@ -32,15 +47,13 @@ final class EndpointBalancer {
   }
 
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private final LongSupplier nanoClock;
   private int rotationIndex;
 
-  EndpointBalancer(List<URI> bucketUris) {
-    bucketUris.forEach(uri -> endpoints.add(new Endpoint(uri)));
+  EndpointBalancer(List<URI> bucketUris, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    bucketUris.forEach(uri -> endpoints.add(new Endpoint(uri, nanoClock.getAsLong())));
     Collections.shuffle(endpoints);
-  }
-
-  int getEndpointCount() {
-    return endpoints.size();
   }
 
   /** Chooses the endpoint of one request. The caller must release it. */
@@ -53,6 +66,9 @@ final class EndpointBalancer {
         chosen = candidate;
       }
     }
+    if (chosen.inFlightCount == 0) {
+      chosen.silenceStartNanos = nanoClock.getAsLong();
+    }
     chosen.inFlightCount++;
     return chosen;
   }
@@ -60,22 +76,26 @@ final class EndpointBalancer {
   /** Ends a request. An endpoint that did not respond is avoided for a short time. */
   synchronized void releaseEndpoint(Endpoint endpoint, boolean responded) {
     endpoint.inFlightCount--;
-    if (!responded) {
-      endpoint.penaltyEndNanos = System.nanoTime() + FAILURE_PENALTY_NANOS;
+    if (responded) {
+      endpoint.silenceStartNanos = nanoClock.getAsLong();
+    } else {
+      endpoint.penaltyEndNanos = nanoClock.getAsLong() + FAILURE_PENALTY_NANOS;
     }
   }
 
   private List<Endpoint> findCandidates() {
-    long nowNanos = System.nanoTime();
-    List<Endpoint> candidates = new ArrayList<>(MAX_CANDIDATE_COUNT);
-    for (Endpoint endpoint : endpoints) {
-      if (nowNanos - endpoint.penaltyEndNanos >= 0) {
-        candidates.add(endpoint);
-        if (candidates.size() == MAX_CANDIDATE_COUNT) {
-          break;
-        }
-      }
+    long nowNanos = nanoClock.getAsLong();
+    List<Endpoint> candidates =
+        selectEndpoints(
+            endpoint -> !endpoint.isPenalized(nowNanos) && !endpoint.isSilent(nowNanos));
+    if (candidates.isEmpty()) {
+      // A silent endpoint may only be serving a slow request, which is better than a failed one.
+      candidates = selectEndpoints(endpoint -> !endpoint.isPenalized(nowNanos));
     }
     return candidates.isEmpty() ? endpoints : candidates;
+  }
+
+  private List<Endpoint> selectEndpoints(Predicate<Endpoint> filter) {
+    return endpoints.stream().filter(filter).limit(MAX_CANDIDATE_COUNT).toList();
   }
 }

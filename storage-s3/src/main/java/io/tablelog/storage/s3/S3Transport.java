@@ -67,7 +67,7 @@ final class S3Transport implements AutoCloseable {
     this.settings = settings;
     this.bucket = bucket;
     List<URI> bucketUris = resolveBucketUris(settings, bucket);
-    this.balancer = new EndpointBalancer(bucketUris);
+    this.balancer = new EndpointBalancer(bucketUris, System::nanoTime);
     ApacheHttpClient.Builder builder =
         ApacheHttpClient.builder()
             .maxConnections(maxConnectionCount)
