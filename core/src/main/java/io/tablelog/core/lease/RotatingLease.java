@@ -2,6 +2,7 @@ package io.tablelog.core.lease;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The lease that a table handle's appends share. Cleanup deletes files only under closed leases, so
- * it is replaced about once per timeout. The successor opens in the background, and the predecessor
- * stays open until its last user is done. Thread-safe.
+ * it is replaced about once per timeout, or every 10 minutes if that is sooner. The successor opens
+ * in the background, and the predecessor stays open until its last user is done. Thread-safe.
  */
 public final class RotatingLease {
+  private static final Duration MAXIMUM_ROTATION_PERIOD = Duration.ofMinutes(10);
+
   private final Scheduler scheduler;
   private final LeaseManager manager;
   private final LeaseTarget target;
@@ -74,7 +77,8 @@ public final class RotatingLease {
         current = lease;
         openedNanos = scheduler.getNanoTime();
         // Jitter keeps writers that started together from rotating together.
-        rotationAge = timeout.plus(scheduler.drawJitter(timeout.dividedBy(2)));
+        Duration period = Comparators.min(timeout, MAXIMUM_ROTATION_PERIOD);
+        rotationAge = period.plus(scheduler.drawJitter(period.dividedBy(2)));
       }
     }
     if (lease == null) {
