@@ -52,6 +52,9 @@ public final class FileIndex {
 
   /** Returns a checkpoint's index, without I/O. */
   public static FileIndex open(PartStore store, FileIndexManifest manifest) {
+    if (manifest.getPartsCount() > 0) {
+      PartCodec.prepareCodec(store);
+    }
     return createEmpty(store).rebase(manifest);
   }
 
@@ -151,13 +154,8 @@ public final class FileIndex {
     // Eviction is one checkpoint late, so that scans of recent versions stay warm.
     store.evictCached(base.supersededParts());
     Tail tail = sources.tail().dropThrough(version);
-    Set<String> keptKeys = new HashSet<>(listPartKeys(manifest));
-    tail.getStagedParts().getParts().forEach(part -> keptKeys.add(part.getReference().getKey()));
     List<PartReference> superseded =
-        sources.listStoredParts().stream()
-            .map(StoredPart::getReference)
-            .filter(part -> !keptKeys.contains(part.getKey()))
-            .toList();
+        sources.isEmpty() ? List.of() : listSupersededParts(manifest, tail);
     List<Integer> fieldIds =
         manifest.getPartsCount() == 0
             ? sources.partitionFieldIds()
@@ -175,6 +173,15 @@ public final class FileIndex {
       digest += part.getFiles().getDigest();
     }
     return digest;
+  }
+
+  private List<PartReference> listSupersededParts(FileIndexManifest manifest, Tail tail) {
+    Set<String> keptKeys = new HashSet<>(listPartKeys(manifest));
+    tail.getStagedParts().getParts().forEach(part -> keptKeys.add(part.getReference().getKey()));
+    return sources.listStoredParts().stream()
+        .map(StoredPart::getReference)
+        .filter(part -> !keptKeys.contains(part.getKey()))
+        .toList();
   }
 
   private List<StoredPart> findReplacementParts(FileIndexManifest manifest) {

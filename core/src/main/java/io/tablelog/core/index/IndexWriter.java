@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.PartReference;
@@ -7,12 +8,14 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes the parts of one checkpoint and builds its manifest. */
 final class IndexWriter {
   private static final int JOB_CONCURRENCY = 2;
+  private static final int REMAINDER_JOB_CONCURRENCY = 8;
 
   private final Sources sources;
   private final long version;
@@ -32,12 +35,9 @@ final class IndexWriter {
   CompletableFuture<FileIndexManifest> writeIncrement(long credit) {
     MergePlanner.Plan plan = MergePlanner.planMerges(sources, credit, store);
     plan.keptParts().forEach(part -> parts.add(part.getReference()));
-    return Futures.mapConcurrently(plan.jobs(), JOB_CONCURRENCY, job -> job.writeOutput(writer))
-        .thenApply(
-            outputs -> {
-              outputs.forEach(parts::addAll);
-              return buildManifest(plan.credit());
-            });
+    return runJobs(plan.jobs(), JOB_CONCURRENCY)
+        .thenCompose(unused -> runJobs(plan.remainderJobs(), REMAINDER_JOB_CONCURRENCY))
+        .thenApply(unused -> buildManifest(plan.credit()));
   }
 
   /** Writes all live files as one sorted run that reuses no part. */
@@ -47,6 +47,11 @@ final class IndexWriter {
             + Source.sumByteCounts(sources.tail().getSegments());
     int tier = MergePlanner.computeTier(byteCount, store);
     return Futures.loop(() -> rewriteNextPage(tier)).thenApply(unused -> buildManifest(0));
+  }
+
+  private CompletableFuture<Void> runJobs(List<MergeJob> jobs, int concurrency) {
+    return Futures.mapConcurrently(jobs, concurrency, job -> job.writeOutput(writer))
+        .thenAccept(outputs -> outputs.forEach(parts::addAll));
   }
 
   private CompletableFuture<Boolean> rewriteNextPage(int tier) {
@@ -62,7 +67,7 @@ final class IndexWriter {
         new FileMerger.Input(page.files().isEmpty() ? List.of() : List.of(page.files()), false);
     List<FilePart> run =
         PartBuilder.mergeInputs(List.of(files), store.getCache().getPartByteCount());
-    return MergeJob.writeRun(run, tier, writer)
+    return PartCodec.writeParts(run, MergeJob.chooseTier(run, tier, store), writer)
         .thenApply(
             written -> {
               parts.addAll(written);
@@ -71,6 +76,10 @@ final class IndexWriter {
   }
 
   private FileIndexManifest buildManifest(long credit) {
+    // Readers sort the parts, which takes linear time if they are in order.
+    parts.sort(
+        Comparator.comparing(
+            part -> part.getFiles().getFirstKey(), ByteString.unsignedLexicographicalComparator()));
     return FileIndexManifest.newBuilder()
         .setVersion(version)
         .setDigest(FileIndex.sumDigests(parts))

@@ -2,6 +2,7 @@ package io.tablelog.core.index;
 
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
+import java.util.List;
 
 /** The file encodings in {@code [start, end)}, in unsigned lexicographic order. */
 record KeyRange(byte[] start, byte[] end) {
@@ -29,6 +30,11 @@ record KeyRange(byte[] start, byte[] end) {
 
   boolean contains(KeyRange other) {
     return !isBefore(other.start, start) && !isBefore(end, other.end);
+  }
+
+  /** Returns the keys below this range and those above it. */
+  List<KeyRange> complement() {
+    return List.of(new KeyRange(ALL.start, start), new KeyRange(end, ALL.end));
   }
 
   KeyRange intersect(KeyRange other) {

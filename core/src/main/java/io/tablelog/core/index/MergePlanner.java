@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -23,18 +23,19 @@ final class MergePlanner {
   private static final int FAN_IN = 4;
   private static final int CREDIT_PER_TAIL_BYTE = 4;
   private static final int MAX_REMOVAL_JOB_COUNT = 4;
-  private static final int MIN_JOB_PART_COUNT = 8;
 
   /**
+   * @param remainderJobs rewrite the files of replaced parts that are outside the merged ranges
    * @param keptParts the previous checkpoint's parts that no job replaces
    * @param credit what remains for later checkpoints
    */
-  record Plan(List<MergeJob> jobs, List<StoredPart> keptParts, long credit) {}
+  record Plan(
+      List<MergeJob> jobs, List<MergeJob> remainderJobs, List<StoredPart> keptParts, long credit) {}
 
   private final PartStore store;
   private final long maxJobByteCount;
-  private final long minJobByteCount;
   private final List<MergeJob> jobs = new ArrayList<>();
+  private final List<MergeJob> remainderJobs = new ArrayList<>();
   // In start order.
   private final Set<StoredPart> keptParts;
   private long credit;
@@ -43,7 +44,6 @@ final class MergePlanner {
     this.store = store;
     this.credit = credit;
     maxJobByteCount = Sources.computeWorkingByteCount(store);
-    minJobByteCount = (long) MIN_JOB_PART_COUNT * store.getCache().getPartByteCount();
     keptParts = new LinkedHashSet<>(parts.stream().sorted(StoredPart.START_ORDER).toList());
   }
 
@@ -58,6 +58,7 @@ final class MergePlanner {
     planner.planTiers(planner.planRemovals() ? FAN_IN : 2 * FAN_IN);
     return new Plan(
         planner.jobs,
+        planner.remainderJobs,
         List.copyOf(planner.keptParts),
         Math.min(planner.credit + savedCredit, 64 * maxJobByteCount));
   }
@@ -126,6 +127,11 @@ final class MergePlanner {
       }
       credit -= byteCount;
       addJob(inputs, range, inputs.stream().mapToInt(StoredPart::getTier).max().orElseThrow());
+      // Remainders keep their tiers, so that a dense tier does not receive wide, sparse parts.
+      groupByTier(inputs.stream().filter(part -> !range.contains(part.getRange())).toList())
+          .forEach(
+              (tier, crossing) ->
+                  remainderJobs.add(new MergeJob(crossing, range.complement(), tier, false)));
     }
     return true;
   }
@@ -134,44 +140,75 @@ final class MergePlanner {
    * Merges parts of one tier into the next where {@code minDepth} of them overlap, deepest first.
    */
   private void planTiers(int minDepth) {
-    Map<Integer, List<StoredPart>> partsByTier =
-        keptParts.stream()
-            .filter(part -> part.getTier() >= FIRST_LARGE_TIER)
-            .collect(Collectors.groupingBy(StoredPart::getTier, TreeMap::new, Collectors.toList()));
     List<PartSet> tiers =
-        partsByTier.values().stream()
+        groupByTier(List.copyOf(keptParts)).tailMap(FIRST_LARGE_TIER, true).values().stream()
             .map(PartSet::new)
             .sorted(Comparator.comparingInt(PartSet::getDepth).reversed())
             .toList();
+    int maxDepth =
+        (int) Math.max(minDepth, maxJobByteCount / store.getCache().getPartByteCount() / 2);
     for (PartSet tier : tiers) {
-      long jobByteCount = Math.max(minJobByteCount, Math.min(credit, maxJobByteCount));
-      for (List<StoredPart> group :
-          splitBySize(findOverlappingParts(tier.getParts(), minDepth), jobByteCount)) {
-        if (sumByteCounts(group) > credit) {
+      PartSet candidates = new PartSet(tier.limitDepth(maxDepth));
+      for (KeyRange range : candidates.findDeepRanges(minDepth)) {
+        if (!promoteRange(candidates, range)) {
           return;
-        }
-        if (new PartSet(group).getDepth() > 1) {
-          credit -= sumByteCounts(group);
-          addJob(group, KeyRange.ALL, group.get(0).getTier() + 1);
         }
       }
     }
   }
 
   /**
-   * Returns, in order, those of {@code sortedParts} that share a key with {@code depth - 1} others.
+   * Merges one tier's files in {@code range} into the next tier, up to the key where the credit
+   * ends, and returns whether that was all of them. Jobs start and end at exact keys: outputs that
+   * overlapped at their ends would look like several runs, and would be promoted again too early.
    */
-  private static List<StoredPart> findOverlappingParts(List<StoredPart> sortedParts, int depth) {
-    Set<StoredPart> found = new LinkedHashSet<>();
-    List<StoredPart> open = new ArrayList<>();
-    for (StoredPart part : sortedParts) {
-      open.removeIf(earlier -> !earlier.getRange().overlaps(part.getRange()));
-      open.add(part);
-      if (open.size() >= depth) {
-        found.addAll(open);
+  private boolean promoteRange(PartSet tier, KeyRange range) {
+    List<StoredPart> parts = tier.findOverlapping(List.of(range));
+    if (parts.stream().noneMatch(part -> range.contains(part.getRange()))) {
+      return true;
+    }
+    if (credit < Math.min(sumByteCounts(parts), maxJobByteCount / 2)) {
+      return false;
+    }
+    parts.sort(StoredPart.START_ORDER);
+    int count = 0;
+    for (; count < parts.size(); count++) {
+      if (credit <= 0 && KeyRange.isBefore(range.start(), parts.get(count).getRange().start())) {
+        break;
+      }
+      credit -= parts.get(count).getByteCount();
+    }
+    credit = Math.max(credit, 0);
+    KeyRange merged =
+        count < parts.size()
+            ? new KeyRange(range.start(), parts.get(count).getRange().start())
+            : range;
+    List<StoredPart> inputs = tier.findOverlapping(List.of(merged));
+    inputs.sort(StoredPart.START_ORDER);
+    List<List<StoredPart>> groups = splitBySize(inputs, maxJobByteCount);
+    byte[] start = merged.start();
+    for (int next = 1; next <= groups.size(); next++) {
+      byte[] end = next < groups.size() ? groups.get(next).get(0).getRange().start() : merged.end();
+      if (KeyRange.isBefore(start, end)) {
+        KeyRange jobRange = new KeyRange(start, end);
+        addJob(tier.findOverlapping(List.of(jobRange)), jobRange, parts.get(0).getTier() + 1);
+        start = end;
       }
     }
-    return List.copyOf(found);
+    // Each remainder stays a separate part, so a later checkpoint resumes at the same depth.
+    for (StoredPart part : inputs) {
+      for (KeyRange outside : merged.complement()) {
+        if (part.getRange().overlaps(outside)) {
+          remainderJobs.add(new MergeJob(List.of(part), List.of(outside), part.getTier(), true));
+        }
+      }
+    }
+    return count == parts.size();
+  }
+
+  private static NavigableMap<Integer, List<StoredPart>> groupByTier(List<StoredPart> parts) {
+    return parts.stream()
+        .collect(Collectors.groupingBy(StoredPart::getTier, TreeMap::new, Collectors.toList()));
   }
 
   private static <T extends Source> List<List<T>> splitBySize(List<T> sources, long maxByteCount) {
@@ -193,7 +230,7 @@ final class MergePlanner {
   }
 
   private void addJob(List<? extends Source> inputs, KeyRange range, int tier) {
-    jobs.add(new MergeJob(inputs, range, tier));
+    jobs.add(new MergeJob(inputs, List.of(range), tier, false));
     for (Source input : inputs) {
       if (input instanceof StoredPart part) {
         keptParts.remove(part);

@@ -6,8 +6,9 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -19,6 +20,7 @@ import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +37,13 @@ final class PartCodec {
   private static final int WRITE_CONCURRENCY = 16;
 
   private PartCodec() {}
+
+  /**
+   * Starts to load the native library, which takes tens of milliseconds that a download can hide.
+   */
+  static void prepareCodec(PartStore store) {
+    store.getScheduler().getBackgroundExecutor().execute(Native::load);
+  }
 
   static CompletableFuture<FilePart> loadPart(PartReference reference, PartStore store) {
     return store.load(reference, FILES, PartCodec::decodePart);
@@ -110,7 +119,9 @@ final class PartCodec {
 
   private static FilePart decodePart(byte[] bytes) {
     try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
-      FilePartBody body = FilePartBody.parseFrom(bytes);
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+      input.enableAliasing(true);
+      FilePartBody body = FilePartBody.parseFrom(input);
       long byteCount = countBytes(body.getAddedList()) + countBytes(body.getRemovedList());
       checkArgument(
           byteCount > 0 && byteCount <= MAX_BYTE_COUNT,
@@ -120,7 +131,7 @@ final class PartCodec {
       return new FilePart(
           decompressBlocks(body.getAddedList(), decompressor),
           decompressBlocks(body.getRemovedList(), decompressor));
-    } catch (InvalidProtocolBufferException | ZstdException failure) {
+    } catch (IOException | ZstdException failure) {
       throw new IllegalArgumentException("Part body is malformed", failure);
     }
   }

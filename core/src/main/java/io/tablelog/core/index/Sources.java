@@ -1,6 +1,7 @@
 package io.tablelog.core.index;
 
 import io.tablelog.core.part.PartStore;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -31,7 +32,9 @@ record Sources(PartSet checkpointParts, Tail tail, List<Integer> partitionFieldI
 
   /** Returns a new list of all stored parts. */
   List<StoredPart> listStoredParts() {
-    return findOverlapping(List.of(KeyRange.ALL));
+    List<StoredPart> parts = new ArrayList<>(checkpointParts.getParts());
+    parts.addAll(tail.getStagedParts().getParts());
+    return parts;
   }
 
   boolean isEmpty() {

@@ -110,6 +110,23 @@ class FileIndexTest {
   }
 
   @Test
+  void keepsDepthLowWhenRunsExceedOneMergeJob() {
+    long changedByteCount = 0;
+    long writtenByteCount = 0;
+    long depthSum = 0;
+    for (int checkpoint = 0; checkpoint < 450; checkpoint++) {
+      List<DataFile> added = SyntheticTable.createFiles(450, 0, PARTITION_COUNT, random);
+      changedByteCount += FileList.of(added).getEncodedByteCount();
+      writtenByteCount += commitAndCheckpoint(added, List.of());
+      depthSum += createPartSet().getDepth();
+    }
+    assertThat(depthSum / 450).isLessThan(12);
+    // Tier 10 is for runs that are larger than this table.
+    assertThat(createPartSet().getParts()).allMatch(part -> part.getTier() < 10);
+    assertThat(writtenByteCount).isLessThan(5 * changedByteCount);
+  }
+
+  @Test
   void mergesPartsThatDoNotOverlap() {
     int initialPartCount = manifest.getPartsCount();
     for (int checkpoint = 0; checkpoint < 500; checkpoint++) {
