@@ -61,8 +61,8 @@ public final class StorageNode implements AutoCloseable {
           NETWORK_THREAD_COUNT,
           new DefaultThreadFactory("storage-node", true),
           NioIoHandler.newFactory());
-  private final ExecutorService adminExecutor =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("storage-admin", true));
+  private final ExecutorService bulkExecutor =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("coordinator-bulk", true));
   private final ExecutorService catchUpExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("catch-up", true));
   private final List<ReplicaClient> replicaClients;
@@ -89,9 +89,10 @@ public final class StorageNode implements AutoCloseable {
     replicaClients =
         IntStream.range(0, settings.endpoints().size()).mapToObj(this::createClient).toList();
     ObjectService service =
-        ObjectService.createService(new Cluster(replicaClients, eventLoops), settings.buckets());
+        ObjectService.createService(
+            new Cluster(replicaClients, eventLoops), settings.buckets(), bulkExecutor);
     s3Endpoint = new S3Endpoint(service, injector);
-    adminEndpoint = new AdminEndpoint(service, injector, this::getStatus, adminExecutor);
+    adminEndpoint = new AdminEndpoint(service, injector, this::getStatus);
   }
 
   /**
@@ -200,7 +201,7 @@ public final class StorageNode implements AutoCloseable {
   public void close() {
     stopExecutor(catchUpExecutor);
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-    stopExecutor(adminExecutor);
+    stopExecutor(bulkExecutor);
     if (replica != null) {
       replica.close();
     }

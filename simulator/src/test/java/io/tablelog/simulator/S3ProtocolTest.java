@@ -161,6 +161,25 @@ class S3ProtocolTest {
   }
 
   @Test
+  void deletesOverlappingBatchesConcurrently() throws IOException {
+    List<String> keys = IntStream.range(0, 2000).mapToObj(index -> "overlap/" + index).toList();
+    cluster.getAdmin().createEmptyObjects(BUCKET, keys);
+
+    List<Result> results =
+        IntStream.range(0, 3)
+            .parallel()
+            .mapToObj(
+                index ->
+                    new S3TestClient(cluster.getEndpoints().get(index))
+                        .deleteObjects(keys.subList(500 * index, 500 * index + 1000)))
+            .toList();
+
+    assertThat(results).extracting(Result::getErrorCode).containsOnly("200 ");
+    assertThat(cluster.getAdmin().listDeletions(BUCKET, "overlap/")).containsOnlyKeys(keys);
+    assertThat(reader.listAllPages("prefix=overlap/")).isEmpty();
+  }
+
+  @Test
   void assemblesMultipartUploadOnce() {
     byte[] first = createRandomBytes(PART_BYTES + 3);
     String target = "multipart?uploadId=" + createUpload("multipart");

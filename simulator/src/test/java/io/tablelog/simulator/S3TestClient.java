@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Sends raw S3 requests to one node, without retries. */
 public record S3TestClient(URI endpoint, Duration timeout) {
@@ -90,6 +91,15 @@ public record S3TestClient(URI endpoint, Duration timeout) {
 
   public Result deleteObject(String key) {
     return sendRequest("DELETE", key, "");
+  }
+
+  /** Sends DeleteObjects for keys that need no XML escaping. */
+  public Result deleteObjects(List<String> keys) {
+    String objects =
+        keys.stream()
+            .map(key -> "<Object><Key>" + key + "</Key></Object>")
+            .collect(Collectors.joining());
+    return sendRequest("POST", "?delete", "<Delete><Quiet>true</Quiet>" + objects + "</Delete>");
   }
 
   /** Returns the keys and common prefixes of all pages of a version 2 listing. */

@@ -27,16 +27,12 @@ public final class AdminEndpoint {
   private final Supplier<NodeStatus> statusSupplier;
   private final Executor executor;
 
-  /** {@code executor} parses and encodes bulk messages, which would delay a network thread. */
   public AdminEndpoint(
-      ObjectService service,
-      FaultInjector injector,
-      Supplier<NodeStatus> statusSupplier,
-      Executor executor) {
+      ObjectService service, FaultInjector injector, Supplier<NodeStatus> statusSupplier) {
     this.service = service;
     this.injector = injector;
     this.statusSupplier = statusSupplier;
-    this.executor = executor;
+    this.executor = service.bulkExecutor();
   }
 
   public Exchange startExchange(HttpRequest head) {

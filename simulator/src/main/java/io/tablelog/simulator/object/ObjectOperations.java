@@ -1,6 +1,7 @@
 package io.tablelog.simulator.object;
 
 import io.tablelog.simulator.replica.Key;
+import io.tablelog.simulator.replication.BatchUpdates;
 import io.tablelog.simulator.replication.Futures;
 import io.tablelog.simulator.replication.InitialWrites;
 import io.tablelog.simulator.replication.Registers;
@@ -18,10 +19,16 @@ import java.util.stream.IntStream;
 /** Linearizable operations on single objects, and their bulk forms. Thread-safe. */
 public final class ObjectOperations {
   private final Registers registers;
+  private final BatchUpdates batchUpdates;
   private final InitialWrites initialWrites;
   private final BlobStore blobStore;
 
-  ObjectOperations(Registers registers, InitialWrites initialWrites, BlobStore blobStore) {
+  ObjectOperations(
+      Registers registers,
+      BatchUpdates batchUpdates,
+      InitialWrites initialWrites,
+      BlobStore blobStore) {
+    this.batchUpdates = batchUpdates;
     this.registers = registers;
     this.initialWrites = initialWrites;
     this.blobStore = blobStore;
@@ -65,6 +72,16 @@ public final class ObjectOperations {
             });
   }
 
+  /**
+   * Deletes distinct objects unconditionally, each atomically. A failure may leave some deleted.
+   */
+  public CompletableFuture<Void> deleteObjects(List<ObjectName> names) {
+    return batchUpdates
+        .replaceValues(
+            getRegisterKeys(names), value -> value.withDeletion(System.currentTimeMillis()))
+        .thenAccept(updates -> updates.forEach(this::releaseReplacedContent));
+  }
+
   /** Creates an empty object for each key that was never written or deleted. */
   public CompletableFuture<?> createEmptyObjects(List<ObjectName> names) {
     StoredObject empty = StoredObject.createEmpty(Map.of());
@@ -98,12 +115,16 @@ public final class ObjectOperations {
             name.getRegisterKey(), value -> Optional.of(value).filter(condition).map(change))
         .thenApply(
             update -> {
-              if (update.isApplied()) {
-                StoredObject.decodeValue(update.previous())
-                    .ifPresent(previous -> blobStore.releaseBlobs(previous.blobs()));
-              }
+              releaseReplacedContent(update);
               return update;
             });
+  }
+
+  private void releaseReplacedContent(Update update) {
+    if (update.isApplied()) {
+      StoredObject.decodeValue(update.previous())
+          .ifPresent(previous -> blobStore.releaseBlobs(previous.blobs()));
+    }
   }
 
   private static List<Key> getRegisterKeys(List<ObjectName> names) {

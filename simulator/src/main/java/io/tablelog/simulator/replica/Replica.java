@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -25,15 +26,20 @@ import java.util.function.Supplier;
 public final class Replica implements AutoCloseable {
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final int MAX_INLINE_KEY_COUNT = 16;
+  private static final int STRIPE_COUNT = 131_071;
 
   private final DiskStore disk;
   private final GroupCommitWriter writer;
   private final Promises promises = new Promises();
   private final ExecutorService bulkExecutor =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("replica-bulk", true));
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("replica-bulk", true));
+  private final AtomicIntegerArray writeCounts = new AtomicIntegerArray(STRIPE_COUNT);
   private volatile long epoch;
   private CompletableFuture<Void> epochDurability = completedFuture(null);
   private volatile boolean isVoting;
+
+  /** An entry read without the lock, so that the disk reads of a batch block no other request. */
+  private record Prefetch(Entry entry, int writeCount) {}
 
   /**
    * Opens the replica's data directory.
@@ -71,7 +77,7 @@ public final class Replica implements AutoCloseable {
         return CompletableFuture.supplyAsync(() -> scanKeys(scan), bulkExecutor);
       } else if (request instanceof Request.Prepare prepare) {
         checkAvailability(false);
-        return prepareKey(prepare);
+        return runRequest(prepare.keys().size(), () -> prepareKeys(prepare));
       } else if (request instanceof Request.Accept accept) {
         checkAvailability(false);
         return disk.writeChunks(accept.entries())
@@ -142,27 +148,52 @@ public final class Replica implements AutoCloseable {
     return new Reply(epoch, Ballot.ZERO, entries, isFull.getAsBoolean());
   }
 
-  private synchronized CompletableFuture<Reply> prepareKey(Request.Prepare prepare) {
-    Ballot ballot = prepare.ballot();
-    List<CompletableFuture<Void>> writes = new ArrayList<>(List.of(raiseEpoch(ballot.epoch())));
-    Entry accepted = readLatestEntry(prepare.key(), true, writes);
-    Ballot promised = Ballot.selectMax(getMinimumBallot(accepted, ballot), new Ballot(epoch, 0, 0));
-    if (ballot.isAfter(promised)) {
-      promises.addPromise(prepare.key(), ballot);
-      promised = ballot;
-    }
-    return replyAfterWrites(writes, new Reply(epoch, promised, List.of(accepted), false));
+  private CompletableFuture<Reply> prepareKeys(Request.Prepare prepare) {
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    List<Prefetch> prefetches =
+        prepare.keys().stream()
+            .map(key -> prefetchEntry(key, prepare.includesBody(), writes))
+            .toList();
+    return replyAfterWrites(writes, promiseKeys(prepare, prefetches, writes));
   }
 
-  private synchronized CompletableFuture<Reply> acceptEntries(Request.Accept accept) {
+  private synchronized Reply promiseKeys(
+      Request.Prepare prepare, List<Prefetch> prefetches, List<CompletableFuture<Void>> writes) {
+    Ballot ballot = prepare.ballot();
+    writes.add(raiseEpoch(ballot.epoch()));
+    Ballot epochFloor = new Ballot(epoch, 0, 0);
+    Ballot highestPromise = ballot;
+    List<Entry> entries = new ArrayList<>();
+    for (Prefetch prefetch : prefetches) {
+      Entry accepted = validatePrefetch(prefetch, prepare.includesBody(), writes);
+      Ballot minimum = Ballot.selectMax(getMinimumBallot(accepted, ballot), epochFloor);
+      if (ballot.isAfter(minimum)) {
+        promises.addPromise(accepted.key(), ballot);
+      }
+      highestPromise = Ballot.selectMax(highestPromise, minimum);
+      entries.add(accepted);
+    }
+    return new Reply(epoch, highestPromise, entries, false);
+  }
+
+  private CompletableFuture<Reply> acceptEntries(Request.Accept accept) {
     if (writer.isOverloaded()) {
       throw new UnavailableException("The replica's write queue is full");
     }
-    List<CompletableFuture<Void>> writes = new ArrayList<>(List.of(raiseEpoch(accept.epoch())));
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    List<Prefetch> prefetches =
+        accept.entries().stream().map(entry -> prefetchEntry(entry.key(), false, writes)).toList();
+    return replyAfterWrites(writes, voteOnEntries(accept, prefetches, writes));
+  }
+
+  private synchronized Reply voteOnEntries(
+      Request.Accept accept, List<Prefetch> prefetches, List<CompletableFuture<Void>> writes) {
+    writes.add(raiseEpoch(accept.epoch()));
     List<DiskStore.Write> newWrites = new ArrayList<>();
     List<Entry> refusals = new ArrayList<>();
-    for (Entry entry : accept.entries()) {
-      Entry accepted = readLatestEntry(entry.key(), false, writes);
+    for (int index = 0; index < prefetches.size(); index++) {
+      Entry entry = accept.entries().get(index);
+      Entry accepted = validatePrefetch(prefetches.get(index), false, writes);
       Ballot minimum = getMinimumBallot(accepted, entry.ballot());
       if (accept.epoch() < epoch || minimum.isAfter(entry.ballot())) {
         refusals.add(Entry.createEmpty(entry.key(), minimum));
@@ -173,8 +204,29 @@ public final class Replica implements AutoCloseable {
     }
     if (!newWrites.isEmpty()) {
       writes.add(writer.submitWrites(epoch, newWrites));
+      // After the submission: a prefetch that sees the new count also sees the new entry.
+      newWrites.forEach(write -> writeCounts.incrementAndGet(getStripe(write.entry().key())));
     }
-    return replyAfterWrites(writes, Reply.createComplete(epoch, refusals));
+    return Reply.createComplete(epoch, refusals);
+  }
+
+  private Prefetch prefetchEntry(
+      Key key, boolean includesBody, List<CompletableFuture<Void>> writes) {
+    int writeCount = writeCounts.get(getStripe(key));
+    return new Prefetch(readLatestEntry(key, includesBody, writes), writeCount);
+  }
+
+  /** Returns the prefetched entry, or reads it again if its stripe has been written since. */
+  private Entry validatePrefetch(
+      Prefetch prefetch, boolean includesBody, List<CompletableFuture<Void>> writes) {
+    Key key = prefetch.entry().key();
+    return writeCounts.get(getStripe(key)) == prefetch.writeCount()
+        ? prefetch.entry()
+        : readLatestEntry(key, includesBody, writes);
+  }
+
+  private static int getStripe(Key key) {
+    return Math.floorMod(key.hashCode(), STRIPE_COUNT);
   }
 
   /** The reply follows every write of an older epoch to disk, so a later scan sees all of them. */

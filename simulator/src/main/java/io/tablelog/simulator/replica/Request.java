@@ -21,8 +21,11 @@ public sealed interface Request {
   /** Reads the headers of at most {@code limit} keys in {@code [start, end)}, in order. */
   record Scan(Key start, Key end, int limit, boolean isCatchUp) implements Request {}
 
-  /** Paxos phase 1. The reply has the accepted entry and the highest promised ballot. */
-  record Prepare(Key key, Ballot ballot) implements Request {}
+  /**
+   * Paxos phase 1. The reply has each key's accepted entry, and the highest ballot promised for any
+   * of them, which is {@code ballot} only if all keys are promised.
+   */
+  record Prepare(List<Key> keys, Ballot ballot, boolean includesBody) implements Request {}
 
   /**
    * Paxos phase 2, with one fsync for all entries. The reply has an empty entry for each refused

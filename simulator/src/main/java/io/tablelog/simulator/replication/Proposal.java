@@ -24,11 +24,16 @@ final class Proposal {
   private final Function<Value, Optional<Value>> change;
 
   /** The changes sent in earlier rounds, any one of which another proposer may have completed. */
-  private final List<Update> sentUpdates = new ArrayList<>();
+  private final List<Update> sentUpdates;
 
   private long highestCounter;
 
-  Proposal(ReplicaGroup group, Key key, Function<Value, Optional<Value>> change) {
+  Proposal(
+      ReplicaGroup group,
+      Key key,
+      Function<Value, Optional<Value>> change,
+      List<Update> sentUpdates) {
+    this.sentUpdates = new ArrayList<>(sentUpdates);
     this.group = group;
     this.key = key;
     this.change = change;
@@ -36,11 +41,10 @@ final class Proposal {
 
   /** Runs one round; it fails with {@link UnavailableException} if another round is needed. */
   CompletableFuture<Update> runRound() {
-    // The clock only makes a first ballot likely to win; safety rests on the replicas' promises.
-    highestCounter = Math.max(highestCounter + 1, System.currentTimeMillis() * 1000);
-    Ballot ballot = Ballot.createUnique(group.getEpoch(), highestCounter);
+    Ballot ballot = group.createBallot(highestCounter);
+    highestCounter = ballot.counter();
     return group
-        .callMajority(new Request.Prepare(key, ballot))
+        .callMajority(new Request.Prepare(List.of(key), ballot, true))
         .thenCompose(replies -> handlePromises(ballot, replies));
   }
 

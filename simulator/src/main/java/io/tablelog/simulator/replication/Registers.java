@@ -108,8 +108,14 @@ public final class Registers {
    * empty. The function may run several times, and at most one of its results is applied.
    */
   public CompletableFuture<Update> updateValue(Key key, Function<Value, Optional<Value>> change) {
+    return resumeUpdate(key, change, List.of());
+  }
+
+  /** Like {@link #updateValue}, for a change whose {@code sentUpdates} may have been applied. */
+  CompletableFuture<Update> resumeUpdate(
+      Key key, Function<Value, Optional<Value>> change, List<Update> sentUpdates) {
     long deadlineNanos = Cluster.createDeadline();
-    Proposal proposal = new Proposal(cluster.getGroup(key), key, change);
+    Proposal proposal = new Proposal(cluster.getGroup(key), key, change, sentUpdates);
     CompletableFuture<Update> result = new CompletableFuture<>();
     CompletableFuture<Update> predecessor = lastUpdates.put(key, result);
     CompletableFuture<Void> turn =

@@ -3,6 +3,7 @@ package io.tablelog.simulator.replication;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.tablelog.simulator.replica.Ballot;
 import io.tablelog.simulator.replica.Reply;
 import io.tablelog.simulator.replica.Request;
 import io.tablelog.simulator.replica.UnavailableException;
@@ -29,6 +30,13 @@ final class ReplicaGroup {
   /** Returns the highest epoch that a reply has carried. A stale value costs one round trip. */
   long getEpoch() {
     return epoch.get();
+  }
+
+  /** Returns a unique ballot whose counter is above {@code highestCounter}. */
+  Ballot createBallot(long highestCounter) {
+    // The clock only makes a first ballot likely to win; safety rests on the replicas' promises.
+    return Ballot.createUnique(
+        getEpoch(), Math.max(highestCounter + 1, System.currentTimeMillis() * 1000));
   }
 
   List<ReplicaClient> getReplicasByLoad() {

@@ -1,5 +1,7 @@
 package io.tablelog.simulator.s3;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tablelog.simulator.http.HttpDates;
 import io.tablelog.simulator.http.Response;
@@ -9,14 +11,10 @@ import io.tablelog.simulator.object.Precondition;
 import io.tablelog.simulator.object.S3Error;
 import io.tablelog.simulator.object.S3Exception;
 import io.tablelog.simulator.object.StoredObject;
-import io.tablelog.simulator.replication.Futures;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the requests that read, write and delete objects. */
@@ -170,7 +168,13 @@ final class ObjectHandlers {
 
   /** Deletes each key on its own, and reports each result in the body. */
   CompletableFuture<Response> deleteObjects(S3Request request, byte[] xml) {
-    XmlElement document = XmlElement.parseDocument(xml);
+    return completedFuture(xml)
+        .thenComposeAsync(
+            bytes -> deleteListedKeys(request, XmlElement.parseDocument(bytes)),
+            service.bulkExecutor());
+  }
+
+  private CompletableFuture<Response> deleteListedKeys(S3Request request, XmlElement document) {
     Map<ObjectName, Precondition> targets = new LinkedHashMap<>();
     for (XmlElement object : document.getRequiredChildren("Object", MAX_DELETE_KEY_COUNT)) {
       targets.put(
@@ -178,23 +182,36 @@ final class ObjectHandlers {
           new Precondition(object.findText("ETag").orElse(null), null));
     }
     boolean isQuiet = document.findText("Quiet").filter("true"::equals).isPresent();
-    List<CompletableFuture<Consumer<XmlWriter>>> results = new ArrayList<>();
+    CompletableFuture<Void> batch =
+        service
+            .objects()
+            .deleteObjects(
+                targets.keySet().stream()
+                    .filter(name -> Precondition.NONE.equals(targets.get(name)))
+                    .toList());
+    Map<ObjectName, CompletableFuture<Void>> deletions = new LinkedHashMap<>();
     targets.forEach(
         (name, precondition) ->
-            results.add(
-                service
-                    .objects()
-                    .deleteObject(name, precondition)
-                    .handle(
-                        (unused, failure) ->
-                            writer -> addDeleteResult(writer, name, failure, isQuiet))));
-    return Futures.collectResults(results)
-        .thenApply(
-            resultWriters -> {
-              XmlWriter writer = new XmlWriter("DeleteResult");
-              resultWriters.forEach(resultWriter -> resultWriter.accept(writer));
-              return writer.createResponse(200);
-            });
+            deletions.put(
+                name,
+                precondition.isConditional()
+                    ? service.objects().deleteObject(name, precondition)
+                    : batch));
+    return CompletableFuture.allOf(
+            deletions.values().stream().distinct().toArray(CompletableFuture[]::new))
+        .handleAsync(
+            (unused, anyFailure) -> createDeleteResponse(deletions, isQuiet),
+            service.bulkExecutor());
+  }
+
+  private static Response createDeleteResponse(
+      Map<ObjectName, CompletableFuture<Void>> finishedDeletions, boolean isQuiet) {
+    XmlWriter writer = new XmlWriter("DeleteResult");
+    finishedDeletions.forEach(
+        (name, deletion) ->
+            addDeleteResult(
+                writer, name, deletion.handle((unused, failure) -> failure).join(), isQuiet));
+    return writer.createResponse(200);
   }
 
   private static void addDeleteResult(

@@ -66,16 +66,16 @@ public final class MessageCodec {
 
   static void writeRequest(ByteBuf output, Request request) {
     if (request instanceof Request.Read read) {
-      output.writeByte(READ).writeInt(read.keys().size());
-      read.keys().forEach(key -> writeBytes(output, key.getBytes()));
+      writeKeys(output.writeByte(READ), read.keys());
       output.writeBoolean(read.includesBody()).writeBoolean(read.isCatchUp());
     } else if (request instanceof Request.Scan scan) {
       writeBytes(output.writeByte(SCAN), scan.start().getBytes());
       writeBytes(output, scan.end().getBytes());
       output.writeInt(scan.limit()).writeBoolean(scan.isCatchUp());
     } else if (request instanceof Request.Prepare prepare) {
-      writeBytes(output.writeByte(PREPARE), prepare.key().getBytes());
+      writeKeys(output.writeByte(PREPARE), prepare.keys());
       writeBallot(output, prepare.ballot());
+      output.writeBoolean(prepare.includesBody());
     } else if (request instanceof Request.Accept accept) {
       writeEntries(output.writeByte(ACCEPT).writeLong(accept.epoch()), accept.entries());
     } else {
@@ -91,7 +91,9 @@ public final class MessageCodec {
               readList(input, MessageCodec::readKey), input.readBoolean(), input.readBoolean());
       case SCAN ->
           new Request.Scan(readKey(input), readKey(input), input.readInt(), input.readBoolean());
-      case PREPARE -> new Request.Prepare(readKey(input), readBallot(input));
+      case PREPARE ->
+          new Request.Prepare(
+              readList(input, MessageCodec::readKey), readBallot(input), input.readBoolean());
       case ACCEPT -> new Request.Accept(input.readLong(), readList(input, MessageCodec::readEntry));
       case RAISE_EPOCH -> new Request.RaiseEpoch(input.readLong());
       default -> throw new IllegalArgumentException("Unknown peer request type " + type);
@@ -146,6 +148,11 @@ public final class MessageCodec {
 
   private static Ballot readBallot(ByteBuf input) {
     return new Ballot(input.readLong(), input.readLong(), input.readLong());
+  }
+
+  private static void writeKeys(ByteBuf output, List<Key> keys) {
+    output.writeInt(keys.size());
+    keys.forEach(key -> writeBytes(output, key.getBytes()));
   }
 
   private static Key readKey(ByteBuf input) {

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Clients that race on a few keys and record every call. */
 final class RecordingWorkload {
@@ -62,11 +63,12 @@ final class RecordingWorkload {
         continue;
       }
       String key = formatKey(slot, generation);
-      switch (random.nextInt(10)) {
+      switch (random.nextInt(11)) {
         case 0, 1, 2 -> recordPut(client, key, Call.ABSENT, random);
         case 3 -> recordPut(client, key, null, random);
         case 4 -> recordRead(client, key).ifPresent(value -> recordPut(client, key, value, random));
         case 5 -> recordWrite(key, Call.ABSENT, null, () -> client.deleteObject(key));
+        case 7 -> recordWrite(key, Call.ABSENT, null, () -> deleteInBatch(client, key, random));
         case 6 -> recordListing(client, key);
         default -> recordRead(client, key);
       }
@@ -80,6 +82,18 @@ final class RecordingWorkload {
         key,
         () -> client.getObject(key),
         result -> result.status() == 404 ? Call.ABSENT : computeEtag(result.body()));
+  }
+
+  /**
+   * Deletes a key with others that concurrent batches share, and reports any failed key as a 500.
+   */
+  private static Result deleteInBatch(S3TestClient client, String key, Random random) {
+    Stream<String> otherKeys =
+        random.ints(random.nextInt(24), 0, 5000).mapToObj(index -> "other-" + index);
+    Result result = client.deleteObjects(Stream.concat(Stream.of(key), otherKeys).toList());
+    return result.findElements("Code").isEmpty()
+        ? result
+        : new Result(500, result.headers(), result.body());
   }
 
   private void recordListing(S3TestClient client, String key) {
