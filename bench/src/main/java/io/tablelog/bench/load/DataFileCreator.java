@@ -1,17 +1,21 @@
 package io.tablelog.bench.load;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Creates empty data files, combining concurrent requests into bulk calls. */
 final class DataFileCreator {
   private static final int MAX_KEYS_PER_CALL = 20_000;
   private static final long CALL_INTERVAL_MS = 10;
+  private static final int MAX_ATTEMPT_COUNT = 60;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private record Request(List<String> keys, CompletableFuture<Void> created) {}
 
@@ -53,12 +57,20 @@ final class DataFileCreator {
     }
   }
 
+  /** Retries as an upload does, so that a short outage does not restart a whole merge. */
   private void createCombined(List<String> keys, List<Request> combined) {
-    try {
-      createObjects.accept(keys);
-      combined.forEach(request -> request.created().complete(null));
-    } catch (RuntimeException failure) {
-      combined.forEach(request -> request.created().completeExceptionally(failure));
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        createObjects.accept(keys);
+        combined.forEach(request -> request.created().complete(null));
+        return;
+      } catch (RuntimeException failure) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          combined.forEach(request -> request.created().completeExceptionally(failure));
+          return;
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
     }
   }
 }
