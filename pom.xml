@@ -388,10 +388,10 @@
 
   <profiles>
     <profile>
-      <!-- Format check and static analysis. The pinned tool versions support JDK 17 to 25. -->
+      <!-- Format check and static analysis. Newer JDKs need tool versions that do not run on 17. -->
       <id>lint</id>
       <activation>
-        <jdk>[17,26)</jdk>
+        <jdk>[17,18)</jdk>
       </activation>
       <build>
         <plugins>
