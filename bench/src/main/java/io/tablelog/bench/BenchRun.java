@@ -60,8 +60,10 @@ final class BenchRun {
   }
 
   ObjectNode runWorkload() throws IOException, InterruptedException {
-    environment.setProfile(workload.storageProfile());
     try (SystemUnderTest system = options.openSystem(environment, workload)) {
+      environment.setProfile("none");
+      tables.parallelStream().forEach(table -> system.warmTable(table.name()));
+      environment.setProfile(workload.storageProfile());
       LOGGER.info("Running the load for {} s", workload.durationS());
       environment.getMonitor().startMonitoring();
       ReadCall.Consistency consistency =
@@ -111,23 +113,28 @@ final class BenchRun {
     LOGGER.info("Checking the history");
     environment.setProfile("none");
     try {
+      recordDeletions();
       tables.parallelStream().forEach(table -> checkHistory(system, table));
     } finally {
       environment.setProfile(workload.storageProfile());
     }
   }
 
+  private void recordDeletions() throws IOException {
+    Instant startTime = Instant.now().minusNanos(clock.getNanos());
+    Map<String, TableHistory> histories = tables.stream().collect(Collectors.toMap(LoadedTable::name, LoadedTable::history));
+    environment.visitDeletions(
+        (key, time) -> {
+          String[] tableAndPath = key.split("/", 2);
+          TableHistory history = histories.get(tableAndPath[0]);
+          if (history != null) {
+            history.recordDeletion(tableAndPath[1], Duration.between(startTime, time).toNanos());
+          }
+        });
+  }
+
   private void checkHistory(SystemUnderTest system, LoadedTable table) {
     TableHistory history = table.history();
-    Instant startTime = Instant.now().minusNanos(clock.getNanos());
-    try {
-      environment.visitDeletions(
-          table.name(),
-          (path, time) ->
-              history.recordDeletion(path, Duration.between(startTime, time).toNanos()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     long sentNanos = clock.getNanos();
     SystemUnderTest.FinalState state =
         system.readFinalState(table.name(), history.getPreload().version());

@@ -21,6 +21,9 @@ public interface SystemUnderTest extends AutoCloseable {
   /** Creates a table with the files and the history of {@code group}. */
   Preload preloadTable(String tableName, TableGroup group, long seed);
 
+  /** Makes the servers load a table, as they would have if they had served its preload. */
+  void warmTable(String tableName);
+
   /** Returns the handle of one simulated client process. */
   TableClient connectClient(String tableName, ClientRole role);
 

@@ -40,6 +40,7 @@ final class TablelogSystem implements SystemUnderTest {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(6);
   private static final int READ_ONLY_CATALOG_KEY = -1;
   private static final int CLEANUP_CATALOG_KEY = -2;
+  private static final int WARM_UP_CATALOG_KEY = -3;
 
   private final SystemSettings settings;
   private final Map<Integer, Catalog> catalogs = new ConcurrentHashMap<>();
@@ -54,6 +55,17 @@ final class TablelogSystem implements SystemUnderTest {
   @Override
   public Preload preloadTable(String tableName, TableGroup group, long seed) {
     return new Preloader(group, seed).preloadTable(settings.store(), tableName);
+  }
+
+  /** A key lookup reads the whole index, and successive ones go to different servers. */
+  @Override
+  public void warmTable(String tableName) {
+    if (settings.servers().isEmpty()) {
+      return;
+    }
+    Catalog catalog = catalogs.computeIfAbsent(WARM_UP_CATALOG_KEY, key -> createBuilder(settings.store()).setDirectFallback(false).build());
+    Table table = catalog.loadTable(tableName);
+    Futures.collect(Stream.generate(() -> table.planScanAsync(Predicates.equal("key", 0.5), Duration.ZERO)).limit(4L * settings.servers().size()).toList()).join();
   }
 
   @Override
