@@ -20,7 +20,6 @@ import io.tablelog.bench.workload.Workload;
 import io.tablelog.cli.framework.Json;
 import io.tablelog.simulator.fault.RequestKind;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -31,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,7 +122,8 @@ final class BenchRun {
 
   private void recordDeletions() throws IOException {
     Instant startTime = Instant.now().minusNanos(clock.getNanos());
-    Map<String, TableHistory> histories = tables.stream().collect(Collectors.toMap(LoadedTable::name, LoadedTable::history));
+    Map<String, TableHistory> histories =
+        tables.stream().collect(Collectors.toMap(LoadedTable::name, LoadedTable::history));
     environment.visitDeletions(
         (key, time) -> {
           String[] tableAndPath = key.split("/", 2);

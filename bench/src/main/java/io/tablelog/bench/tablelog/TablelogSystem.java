@@ -20,6 +20,7 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** Tablelog, through table servers or in direct mode. */
 final class TablelogSystem implements SystemUnderTest {
@@ -63,9 +65,16 @@ final class TablelogSystem implements SystemUnderTest {
     if (settings.servers().isEmpty()) {
       return;
     }
-    Catalog catalog = catalogs.computeIfAbsent(WARM_UP_CATALOG_KEY, key -> createBuilder(settings.store()).setDirectFallback(false).build());
+    Catalog catalog =
+        catalogs.computeIfAbsent(
+            WARM_UP_CATALOG_KEY,
+            key -> createBuilder(settings.store()).setDirectFallback(false).build());
     Table table = catalog.loadTable(tableName);
-    Futures.collect(Stream.generate(() -> table.planScanAsync(Predicates.equal("key", 0.5), Duration.ZERO)).limit(4L * settings.servers().size()).toList()).join();
+    Futures.collect(
+            Stream.generate(() -> table.planScanAsync(Predicates.equal("key", 0.5), Duration.ZERO))
+                .limit(4L * settings.servers().size())
+                .toList())
+        .join();
   }
 
   @Override
