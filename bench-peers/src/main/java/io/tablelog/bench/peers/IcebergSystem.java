@@ -147,7 +147,6 @@ final class IcebergSystem extends PeerSystem {
 
   @Override
   List<LogEntry> readLog(String tableName, long afterVersion, long throughVersion) {
-    saveCatalog(tableName);
     Table table = new BaseTable(openOperations(tableName), tableName);
     return Lists.newArrayList(table.snapshots()).stream()
         .filter(
@@ -167,6 +166,12 @@ final class IcebergSystem extends PeerSystem {
                         file -> getPath(tableName, file.location())),
                     FileDigest.EMPTY))
         .toList();
+  }
+
+  @Override
+  public void stopClients() {
+    super.stopClients();
+    metadataLocations.keySet().forEach(this::saveCatalog);
   }
 
   /** Stores the catalog's entry, which a new process reads with one request. */

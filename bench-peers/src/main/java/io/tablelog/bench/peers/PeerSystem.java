@@ -113,6 +113,10 @@ abstract class PeerSystem implements SystemUnderTest {
     };
   }
 
+  /** The peers have no servers. */
+  @Override
+  public void warmTable(String tableName) {}
+
   /** The peers run no cleanup, which spares them its load. */
   @Override
   public void runCleanup(String tableName) {}

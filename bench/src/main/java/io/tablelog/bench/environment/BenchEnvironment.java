@@ -115,20 +115,17 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
         });
   }
 
-  /**
-   * Passes the table-relative path and the time of each deletion in a table to {@code consumer}.
-   */
-  public void visitDeletions(String tableName, BiConsumer<String, Instant> consumer)
-      throws IOException {
-    String prefix = (admin.isPresent() ? getKeyPrefix() : "") + tableName + "/";
-    Map<String, Instant> deletions =
-        admin.isPresent() ? admin.get().listDeletions(getBucket(), prefix) : observedDeletions;
-    deletions.forEach(
-        (key, time) -> {
-          if (key.startsWith(prefix)) {
-            consumer.accept(key.substring(prefix.length()), time);
-          }
-        });
+  /** Passes the warehouse key and the time of each deletion to {@code consumer}. */
+  public void visitDeletions(BiConsumer<String, Instant> consumer) throws IOException {
+    if (admin.isEmpty()) {
+      observedDeletions.forEach(consumer);
+      return;
+    }
+    String prefix = getKeyPrefix();
+    admin
+        .get()
+        .listDeletions(getBucket(), prefix)
+        .forEach((key, time) -> consumer.accept(key.substring(prefix.length()), time));
   }
 
   /** Sets the simulator's latency profile. Any other store keeps its real latency. */

@@ -130,7 +130,7 @@ final class ClientProcess {
         Futures.call(() -> attempt.write().commitBatch(record.batch))
             .exceptionally(
                 failure -> {
-                  context.measurements().recordError("commit", failure);
+                  loop.execute(() -> context.measurements().recordError("commit", failure));
                   return CommitAnswer.ofFailure(CommitAnswer.Outcome.UNKNOWN);
                 });
     return addTime(answer)
