@@ -39,7 +39,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
           "-XX:+UseSerialGC",
           "-XX:-ShrinkHeapInSteps",
           "-Xms24m",
-          "-Xmn16m",
+          "-XX:NewSize=16m",
           "-Xmx1g",
           "-XX:CICompilerCount=2",
           "-XX:-UsePerfData",

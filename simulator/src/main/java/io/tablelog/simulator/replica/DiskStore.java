@@ -117,6 +117,9 @@ final class DiskStore implements AutoCloseable {
     return addResource(new ColumnFamilyOptions())
         .setTableFormatConfig(tableConfig)
         .setWriteBufferSize(MEMTABLE_BYTES)
+        // Most lookups are for new keys; the filter spares them the skip list.
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
         .setMaxBytesForLevelBase(4 * MEMTABLE_BYTES)
         .setTargetFileSizeBase(2 * MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(4);
@@ -156,9 +159,9 @@ final class DiskStore implements AutoCloseable {
     try {
       byte[] keyBytes = key.getBytes();
       if (!includesBody) {
-        return decodeEntry(key, database.get(headers, keyBytes), null);
+        return decodeEntry(key, readHeader(keyBytes), null);
       } else if (key.isChunkKey()) {
-        byte[] stored = database.get(headers, keyBytes);
+        byte[] stored = readHeader(keyBytes);
         return decodeEntry(key, stored, stored == null ? null : chunkFiles.readChunk(key));
       }
       // One multi-get reads both column families at the same sequence number.
@@ -185,6 +188,14 @@ final class DiskStore implements AutoCloseable {
     } catch (RocksDBException e) {
       throw wrapFailure(e);
     }
+  }
+
+  /**
+   * Uses a multi-get, because the binding's single get reports a missing key by a slow C++
+   * exception.
+   */
+  private byte @Nullable [] readHeader(byte[] keyBytes) throws RocksDBException {
+    return database.multiGetAsList(List.of(headers), List.of(keyBytes)).get(0);
   }
 
   /** Stores the entries and the epoch atomically, with one fsync. */
