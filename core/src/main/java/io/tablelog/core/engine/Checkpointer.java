@@ -43,6 +43,9 @@ final class Checkpointer {
   /** The running or last attempt. It never fails. */
   private CompletableFuture<Void> attempt = completedFuture(null);
 
+  /** Never fails: a stale hint only makes a new process probe more keys. */
+  private CompletableFuture<Void> hintUpdate = completedFuture(null);
+
   private long nextAttemptNanos;
 
   Checkpointer(
@@ -58,6 +61,15 @@ final class Checkpointer {
     this.scheduler = parts.getScheduler();
     this.committer = committer;
     this.nextAttemptNanos = scheduler.getNanoTime();
+  }
+
+  /** Runs after this process has created a log object. */
+  synchronized void handleCreation() {
+    long sequence = follower.getState().getSequence();
+    if (sequence % LogHint.INTERVAL == 0 && hintUpdate.isDone()) {
+      hintUpdate = LogHint.write(parts.getObjectStore(), sequence).exceptionally(failure -> null);
+    }
+    startIfDue();
   }
 
   /** Starts a checkpoint if the tail is long or the current checkpoint is damaged. */
@@ -76,9 +88,9 @@ final class Checkpointer {
     return start(false);
   }
 
-  /** Returns a future that completes when the running checkpoint, if any, has ended. */
+  /** Returns a future that completes when the running checkpoint and hint update have ended. */
   synchronized CompletableFuture<Void> awaitIdle() {
-    return attempt;
+    return CompletableFuture.allOf(attempt, hintUpdate);
   }
 
   private CompletableFuture<Boolean> start(boolean automatic) {

@@ -95,7 +95,7 @@ public final class TableEngine implements TableService {
             new CommitPreparer(follower, history, parts),
             scheduler,
             settings.serverAddress(),
-            checkpointer::startIfDue);
+            checkpointer::handleCreation);
     server = !settings.serverAddress().isEmpty();
     maximumQueuedByteCount = Math.max(MINIMUM_QUEUE_BYTE_COUNT, settings.cacheByteCount() / 4);
     lastUseNanos = scheduler.getNanoTime();

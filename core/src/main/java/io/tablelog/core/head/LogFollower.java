@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class LogFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
 
-  /** The hint is written at each checkpoint, so two windows from this size reach the head. */
-  private static final int INITIAL_WINDOW_SIZE = 32;
+  /** One window reaches the head, even if the log grows while the hint is written and read. */
+  private static final int INITIAL_WINDOW_SIZE = 2 * LogHint.INTERVAL;
 
   /** From this backlog on, loading a checkpoint is cheaper than replay. */
   private static final int RELOAD_OBJECT_COUNT = 512;

@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The object that names a recent sequence in decimal. It may be stale, wrong or missing. */
 public final class LogHint {
+  /** A writer updates the hint after it creates an object whose sequence is a multiple of this. */
+  public static final int INTERVAL = 16;
+
   private static final String KEY = "log_hint";
 
   private LogHint() {}

@@ -68,6 +68,7 @@ final class S3Transport implements AutoCloseable {
     this.bucket = bucket;
     List<URI> bucketUris = resolveBucketUris(settings, bucket);
     this.balancer = new EndpointBalancer(bucketUris, System::nanoTime);
+    warmUpSigner(bucketUris.get(0));
     ApacheHttpClient.Builder builder =
         ApacheHttpClient.builder()
             .maxConnections(maxConnectionCount)
@@ -166,6 +167,16 @@ final class S3Transport implements AutoCloseable {
           response.httpResponse().isSuccessful() ? bodyReader.readBody(body) : body.readAllBytes();
       return new S3Response(requestName, response.httpResponse(), bytes);
     }
+  }
+
+  /**
+   * Signs a request that is never sent. A JVM's first signature initializes its cryptography, which
+   * can overlap the construction of the HTTP client.
+   */
+  private void warmUpSigner(URI bucketUri) {
+    S3Request request = new S3Request(SdkHttpMethod.GET, "unused");
+    timeoutScheduler.execute(
+        () -> signRequest(request, bucketUri, AwsCredentialsIdentity.create("unused", "unused")));
   }
 
   private AwsCredentialsIdentity resolveCredentials() {
