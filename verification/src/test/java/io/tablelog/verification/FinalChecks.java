@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** Checks, after the faults have stopped, that new processes make progress and lose nothing. */
-record FinalChecks(Simulation simulation, boolean hasDamagedCheckpoint) {
+record FinalChecks(Simulation simulation, FaultInjector faults) {
   private static final int SAMPLE_COUNT = 6;
   private static final List<Row> ROWS = List.of(new Row(0, "a", 0));
 
@@ -45,7 +45,9 @@ record FinalChecks(Simulation simulation, boolean hasDamagedCheckpoint) {
     Verification verification = loop.await(client.getEngine().verify());
     loop.check(
         verification.problems().stream()
-            .allMatch(problem -> hasDamagedCheckpoint && problem.contains("checkpoint is damaged")),
+            .allMatch(
+                problem ->
+                    faults.hasDamagedCheckpoint() && problem.contains("checkpoint is damaged")),
         "verify reports problems",
         verification.problems());
     loop.await(client.catalog().close());
@@ -72,8 +74,10 @@ record FinalChecks(Simulation simulation, boolean hasDamagedCheckpoint) {
     }
     loop.check(protection.countOpenLeases() == 0, "progress: abandoned leases are still open");
     for (String key : cluster.storage.listKeys(StoredTable.PREFIX)) {
-      // The parts that only a damaged manifest lists cannot be found.
-      boolean mayLeak = hasDamagedCheckpoint && key.startsWith("metadata/");
+      // A full sweep needs an intact manifest, and skips metadata that looks weeks old.
+      boolean mayLeak =
+          (faults.hasDamagedCheckpoint() || faults.hasBackdatedObjects())
+              && key.startsWith("metadata/");
       loop.check(
           mayLeak || !protection.findProtector(key).isEmpty(), "progress: garbage remains", key);
     }

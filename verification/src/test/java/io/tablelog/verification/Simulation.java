@@ -64,7 +64,7 @@ final class Simulation {
     loop.runUntil(
         () -> busyClients.stream().allMatch(Node::isCrashed),
         settings.tick().multipliedBy(25).plusMinutes(5));
-    new FinalChecks(this, faults.hasDamagedCheckpoint()).runChecks();
+    new FinalChecks(this, faults).runChecks();
     statistics.add("versions", (int) cluster.model.getHead().number());
     return this;
   }

@@ -67,9 +67,7 @@ final class FullSweep {
     return RetainedFiles.load(context, snapshot)
         .thenCompose(this::sweepData)
         .thenCompose(unused -> readLastSweepTime())
-        .thenCompose(
-            last ->
-                sweepMetadata(context.options().fullSweep() ? Instant.MIN : last.minus(INTERVAL)))
+        .thenCompose(last -> sweepMetadata(last.minus(INTERVAL)))
         .thenCompose(
             unused ->
                 context.options().dryRun()
