@@ -13,7 +13,7 @@ The production engine, router, client and cleaner run on one event queue. The ch
   bytes give a table of 30 files staged lists, tiers and eviction.
 - **Workers start on aligned ticks.** A tick of 2 minutes gives 20-minute pauses and 40-minute merges at no extra cost.
 
-A seed has about 25 versions and 18,000 events, and takes about 55 ms of CPU. A profile showed no dominant cost.
+A seed has about 25 versions and 18,000 events, and takes about 35 ms of CPU. A profile showed no dominant cost.
 
 ## What it found
 
@@ -22,6 +22,7 @@ A seed has about 25 versions and 18,000 events, and takes about 55 ms of CPU. A 
 | Seeds 370, 933, 1824 | A late PUT re-created a deleted checkpoint part, which no sweep removed | The full sweep judges checkpoint leases |
 | Seed 1337 | The check was wrong: a drop closes leases under running writers, so late uploads need no fault | Such seeds end with a full sweep |
 | Seeds 5521, 7465, 21073 | After the store's clock had been ahead, the search for a sound timestamp overshot the head, and leases never expired | It stops at the head |
+| Seed 1083275, the only failure in the first 100,000 | A full sweep whose end the store stamped in the future made later sweeps skip all metadata | Such a time is ignored |
 | `LeaseExpiryTest` | After a renewal timed out in an outage, the holder waited a sixteenth of its timeout, longer than the grace, and lost a live lease | It retries after 1 s |
 
 No seed broke P1 to P4. A seed reproduces a failure only on the code that it ran on, since any change moves the random

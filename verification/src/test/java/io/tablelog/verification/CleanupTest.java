@@ -222,6 +222,18 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
+  void sweepsAgainAfterTheStoreStampedASweepInTheFuture() {
+    appendAndClose("a");
+    storage.clockOffset = Duration.ofDays(400);
+    runCleanup(NO_RETENTION.withFullSweep(true));
+    storage.clockOffset = Duration.ZERO;
+    storage.objects.put(StoredTable.PREFIX + "metadata/1/3/late", new byte[0]).join();
+    appendAndClose("a");
+
+    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/1/3/late");
+  }
+
+  @Test
   void findsACheckpointPartThatALateWriteCreatedAgain() {
     loop.await(startClient().getEngine().writeCheckpoint());
     String manifestKey = model.protection.getCheckpointKeys().get(0);

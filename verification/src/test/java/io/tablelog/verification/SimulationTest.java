@@ -33,7 +33,7 @@ class SimulationTest {
 
   /** Each of these seeds once failed. journal/simulation.md says why. */
   @ParameterizedTest
-  @ValueSource(longs = {933, 1337, 1824, 5521, 7465, 21073})
+  @ValueSource(longs = {933, 1337, 1824, 5521, 7465, 21073, 1083275})
   void keepsThePromisesOnSeedsThatFailed(long seed) {
     assertThat(runSeed(seed).cluster.model.getHead().number()).isPositive();
   }

@@ -55,12 +55,19 @@ final class FullSweep {
         .thenCompose(last -> last.isBefore(dueBefore) ? sweepOnce() : completedFuture(null));
   }
 
+  /** A time in the future came from a wrong clock, and must not postpone any sweep. */
   private CompletableFuture<Instant> readLastSweepTime() {
+    Instant latestTime = context.scheduler().getWallTime().plus(StoreClock.MAX_SKEW);
     return store
         .head(MARKER_KEY)
         .thenCompose(
             marker -> marker.isPresent() ? completedFuture(marker) : store.head(LogFile.getKey(1)))
-        .thenApply(object -> object.map(ObjectInfo::lastModified).orElse(Instant.EPOCH));
+        .thenApply(
+            object ->
+                object
+                    .map(ObjectInfo::lastModified)
+                    .filter(latestTime::isAfter)
+                    .orElse(Instant.EPOCH));
   }
 
   private CompletableFuture<Void> sweepTable() {

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  */
 final class StoreClock {
   private static final String PROBE_KEY = "cleanup_clock";
-  private static final Duration MAX_SKEW = Duration.ofMinutes(5);
+  static final Duration MAX_SKEW = Duration.ofMinutes(5);
 
   private final CleanupContext context;
   private final long headSequence;
