@@ -17,6 +17,7 @@ from pyspark.sql import SparkSession
 CORE_COUNT = 8
 ROW_COUNT = 20_000_000
 REPEAT_COUNT = 3
+SCAN_REPEAT_COUNT = 3
 STREAM_COUNT = 8
 STREAM_SECONDS = 20
 # The catalogs "tablelog" and "direct" share a warehouse; only the first uses a table server.
@@ -105,7 +106,7 @@ def run_batch_round(index):
     # Untimed: each format loads the metadata of its new version.
     for table in tables.values():
         spark.sql(f"SELECT * FROM {table} WHERE id < 0").collect()
-    for operation, query in QUERIES.items():
+    for operation, query in [*QUERIES.items()] * SCAN_REPEAT_COUNT:
         time_statement(operation, query, tables)
     small_input = f"range({ROW_COUNT}, {ROW_COUNT + 1000}, 1, 1)"
     time_statement("append 1,000 rows", "INSERT INTO {} " + select_rows(small_input, index), tables)

@@ -1,8 +1,7 @@
 package io.tablelog.spark;
 
 import io.tablelog.spark.read.FileColumn;
-import io.tablelog.spark.read.QueryScan;
-import io.tablelog.spark.read.TablelogScanBuilder;
+import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.CopyOnWriteOperation;
@@ -108,9 +107,7 @@ class TablelogTable
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-    return new TablelogScanBuilder(
-        version.getSchema(),
-        (readSchema, conjuncts) -> new QueryScan(version, readSchema, conjuncts, options));
+    return new QueryScanBuilder(version, options);
   }
 
   @Override

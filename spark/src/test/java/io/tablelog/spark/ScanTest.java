@@ -109,7 +109,10 @@ class ScanTest extends SparkFixture {
     assertThat(listFiles("t").get(0).getByteCount()).isGreaterThan(5 << 20);
     assertThat(queryRows("SELECT count(*), count_if(text = sha2(string(id), 512)), sum(id) FROM t"))
         .containsExactly("100000,100000,4999950000");
-    assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("100000");
+    assertThat(queryRows("SELECT count(*), count(*) + 1 FROM t")).containsExactly("100000,100001");
+    assertThat(queryRows("SELECT count(*) FROM t WHERE id % 2 = 0")).containsExactly("50000");
+    assertThat(queryRows("SELECT count(*), count(DISTINCT _file) FROM t"))
+        .containsExactly("100000,1");
 
     Dataset<Row> lookup = spark.sql("SELECT text = sha2('54321', 512) FROM t WHERE id = 54321");
     assertThat(formatRows(lookup)).containsExactly("true");

@@ -112,6 +112,7 @@ class WriteTest extends SparkFixture {
       strings = {
         UPSERT,
         MERGE + "WHEN NOT MATCHED THEN INSERT *",
+        "INSERT INTO t SELECT * FROM (%s) WHERE id > (SELECT count(*) FROM t)",
         "INSERT INTO t SELECT * FROM (%s) WHERE id NOT IN (SELECT id FROM t WHERE p = 'a')"
       })
   void refusesAStatementWhoseReadSetChanged(String statement) {

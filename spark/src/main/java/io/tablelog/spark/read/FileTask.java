@@ -5,6 +5,8 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.execution.datasources.FilePartition;
@@ -13,6 +15,8 @@ import org.apache.spark.sql.execution.datasources.FilePartition;
 public record FileTask(List<Split> splits) implements InputPartition {
   /** The row groups of {@code file} whose midpoint is in a byte range. */
   public record Split(DataFile file, long offset, long length) implements Serializable {}
+
+  private record TaskLoad(List<Split> splits, long cost) {}
 
   /** Returns a task that reads whole files in order. */
   public static FileTask ofFiles(List<DataFile> files) {
@@ -37,18 +41,16 @@ public record FileTask(List<Split> splits) implements InputPartition {
     }
     splits.sort(Comparator.comparingLong(Split::length).reversed());
 
-    List<FileTask> tasks = new ArrayList<>();
-    List<Split> taskSplits = new ArrayList<>();
-    long taskBytes = 0;
+    // Each split goes to the task with the least work, so that no short last wave of tasks remains.
+    long taskCount =
+        Math.min(splits.size(), Math.max(1, Math.round((double) totalCost / maxTaskBytes)));
+    Queue<TaskLoad> tasks = new PriorityQueue<>(Comparator.comparingLong(TaskLoad::cost));
     for (Split split : splits) {
-      if (tasks.isEmpty() || taskBytes + split.length() > maxTaskBytes) {
-        taskSplits = new ArrayList<>();
-        tasks.add(new FileTask(taskSplits));
-        taskBytes = 0;
-      }
-      taskSplits.add(split);
-      taskBytes += split.length() + openCost;
+      TaskLoad lightest =
+          tasks.size() < taskCount ? new TaskLoad(new ArrayList<>(), 0) : tasks.remove();
+      lightest.splits().add(split);
+      tasks.add(new TaskLoad(lightest.splits(), lightest.cost() + split.length() + openCost));
     }
-    return tasks.toArray(InputPartition[]::new);
+    return tasks.stream().map(task -> new FileTask(task.splits())).toArray(InputPartition[]::new);
   }
 }

@@ -1,18 +1,22 @@
 package io.tablelog.spark.read;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.tablelog.client.TablelogException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.jobs.Transfers;
 import io.tablelog.spark.convert.SparkValues;
 import io.tablelog.spark.parquet.RangeInputStream;
 import io.tablelog.spark.parquet.VectorizedFileReader;
-import io.tablelog.spark.session.TableFiles;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.spark.rdd.InputFileBlockHolder;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.read.PartitionReader;
@@ -25,14 +29,21 @@ import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the splits of one task, while it prefetches the footers and small files that come next. */
+/**
+ * Reads the splits of one task. While it decodes one, it fetches the first row group of the next,
+ * and the footers and small files after that.
+ */
 final class FileTaskReader implements PartitionReader<ColumnarBatch> {
   private static final int PREFETCHED_FILE_COUNT = 16;
+  private static final ExecutorService PREFETCH_THREADS =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-prefetch-%d").build());
 
   private final FileReaderFactory factory;
   private final List<FileTask.Split> splits;
   private final Deque<RangeInputStream> streams = new ArrayDeque<>();
   private int splitIndex;
+  private @Nullable CompletableFuture<VectorizedParquetRecordReader> nextReader;
   private @Nullable VectorizedParquetRecordReader reader;
   private long remainingRowCount;
   private ColumnarBatch batch = new ColumnarBatch(new ColumnVector[0]);
@@ -44,8 +55,11 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
 
   @Override
   public boolean next() throws IOException {
-    while (!readBatch()) {
-      close();
+    if (reader != null) {
+      reader.nextBatch();
+    }
+    while (!publishBatch()) {
+      closeReader();
       if (splitIndex == splits.size()) {
         return false;
       }
@@ -54,34 +68,24 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
     return true;
   }
 
-  private boolean readBatch() throws IOException {
+  private boolean publishBatch() {
     int rowCount;
     if (reader == null) {
       rowCount = (int) Math.min(remainingRowCount, factory.request().batchRowCount());
       remainingRowCount -= rowCount;
     } else {
-      rowCount = reader.nextBatch() ? reader.resultBatch().numRows() : 0;
+      rowCount = reader.resultBatch().numRows();
     }
     batch.setNumRows(rowCount);
     return rowCount > 0;
   }
 
-  private void openNextSplit() throws IOException {
+  private void openNextSplit() {
     FileTask.Split split = splits.get(splitIndex);
-    String location = factory.table().getLocation(split.file().getPath());
-    InputFileBlockHolder.set(location, split.offset(), split.length());
+    InputFileBlockHolder.set(getLocation(split.file()), split.offset(), split.length());
     if (factory.readsFiles()) {
-      prefetchFiles();
-      try {
-        reader =
-            VectorizedFileReader.openReader(
-                factory.request(), split.file(), streams.remove(), split.offset(), split.length());
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("Interrupted while opening " + location);
-      } catch (RuntimeException e) {
-        throw new IOException("Cannot read " + location, e);
-      }
+      reader = Transfers.awaitResult(nextReader == null ? startReader(splitIndex) : nextReader);
+      nextReader = splitIndex + 1 < splits.size() ? startReader(splitIndex + 1) : null;
     } else {
       remainingRowCount = split.file().getRowCount();
     }
@@ -93,15 +97,34 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
                 .toArray(ColumnVector[]::new));
   }
 
-  private void prefetchFiles() {
-    while (streams.size() < PREFETCHED_FILE_COUNT && splitIndex + streams.size() < splits.size()) {
-      DataFile file = splits.get(splitIndex + streams.size()).file();
-      TableFiles table = factory.table();
+  /** Opens a split and loads its first batch. Calls are in the order of {@code index}. */
+  private CompletableFuture<VectorizedParquetRecordReader> startReader(int index) {
+    while (streams.size() < PREFETCHED_FILE_COUNT && index + streams.size() < splits.size()) {
+      DataFile file = splits.get(index + streams.size()).file();
       streams.add(
           new RangeInputStream(
-              table.storage().getStores().resolveLocation(table.getLocation(file.getPath())),
+              factory.table().storage().getStores().resolveLocation(getLocation(file)),
               file.getByteCount()));
     }
+    FileTask.Split split = splits.get(index);
+    RangeInputStream stream = streams.remove();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            VectorizedParquetRecordReader opened =
+                VectorizedFileReader.openReader(
+                    factory.request(), split.file(), stream, split.offset(), split.length());
+            opened.nextKeyValue();
+            return opened;
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            throw new TablelogException("Cannot read " + getLocation(split.file()), e);
+          }
+        },
+        PREFETCH_THREADS);
+  }
+
+  private String getLocation(DataFile file) {
+    return factory.table().getLocation(file.getPath());
   }
 
   private ColumnVector getVector(StructField column, DataFile file) {
@@ -115,7 +138,7 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
             ? SparkValues.toInternal(
                 field.get().type(),
                 file.getPartition().getValue(file.getPartition().indexOf(field.get().id())))
-            : UTF8String.fromString(factory.table().getLocation(file.getPath()));
+            : UTF8String.fromString(getLocation(file));
     ConstantColumnVector vector =
         new ConstantColumnVector(factory.request().batchRowCount(), column.dataType());
     ColumnVectorUtils.populate(vector, new GenericInternalRow(new Object[] {value}), 0);
@@ -127,12 +150,17 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
     return batch;
   }
 
-  @Override
-  public void close() throws IOException {
-    InputFileBlockHolder.unset();
+  private void closeReader() throws IOException {
     if (reader != null) {
       reader.close();
       reader = null;
     }
+  }
+
+  /** A prefetched reader holds only heap memory, so it needs no closing. */
+  @Override
+  public void close() throws IOException {
+    InputFileBlockHolder.unset();
+    closeReader();
   }
 }

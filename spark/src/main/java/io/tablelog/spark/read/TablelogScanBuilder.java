@@ -14,7 +14,7 @@ import org.apache.spark.sql.types.StructType;
 /**
  * Collects the columns and predicates of a scan. Spark evaluates all predicates again on the rows.
  */
-public final class TablelogScanBuilder
+public class TablelogScanBuilder
     implements SupportsPushDownV2Filters, SupportsPushDownRequiredColumns {
   private final Schema schema;
   private final BiFunction<StructType, Predicate[], Scan> createScan;

@@ -56,6 +56,8 @@ public final class ReadSet {
           if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof FileScan scan) {
             addRead(scan.getVersion(), scan.getPredicate());
+          } else if (node instanceof DataSourceV2ScanRelation relation) {
+            addPlan(relation.relation());
           } else if (node instanceof DataSourceV2Relation relation
               && relation.table() instanceof VersionedTable table) {
             addRead(table.getTableVersion(), Predicates.alwaysTrue());
