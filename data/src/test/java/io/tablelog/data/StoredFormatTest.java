@@ -1,0 +1,114 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.data.query.QueryResult;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Opens the table that {@link FormatFixture} wrote in format version 1. */
+final class StoredFormatTest extends WarehouseTest {
+  private static final String ROWS =
+      "SELECT concat_ws(' ', id, tag, cost, day, score) FROM fixture ORDER BY id";
+
+  private Path tableDirectory;
+
+  @BeforeEach
+  void extractFixture() throws IOException {
+    tableDirectory = directory.resolve("warehouse").resolve(FormatFixture.TABLE);
+    try (FileSystem archive =
+            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures/format-1.zip"));
+        Stream<Path> paths = Files.walk(archive.getPath(FormatFixture.TABLE))) {
+      for (Path source : paths.filter(Files::isRegularFile).toList()) {
+        Path target = tableDirectory.resolveSibling(source.toString());
+        Files.createDirectories(target.getParent());
+        Files.copy(source, target);
+      }
+    }
+  }
+
+  @Test
+  void holdsEveryKindOfRecord() throws IOException {
+    List<LogRecord> records = new ArrayList<>();
+    for (long sequence = 1;
+        Files.exists(tableDirectory.resolve(LogFile.getKey(sequence)));
+        sequence++) {
+      byte[] bytes = Files.readAllBytes(tableDirectory.resolve(LogFile.getKey(sequence)));
+      records.addAll(LogFile.decode(sequence, bytes).body().getRecordsList());
+    }
+
+    assertThat(records)
+        .extracting(LogRecord::getKindCase)
+        .containsAll(EnumSet.complementOf(EnumSet.of(LogRecord.KindCase.KIND_NOT_SET)));
+    assertThat(records)
+        .extracting(record -> record.getEntry().getChangeCase())
+        .contains(Entry.ChangeCase.values());
+    assertThat(records)
+        .extracting(record -> record.getEntry().getData().getKind())
+        .containsAll(EnumSet.complementOf(EnumSet.of(DataChange.Kind.UNRECOGNIZED)));
+    assertThat(records)
+        .anyMatch(record -> record.getEntry().getData().getAdded().getPartsCount() > 0);
+  }
+
+  @Test
+  void readsRowsVersionsAndBatches() {
+    Table table = catalog.loadTable(FormatFixture.TABLE);
+
+    assertThat(table.verify().problems()).isEmpty();
+    assertThat(readRows())
+        .containsExactly(
+            "1 a 1.25 2027-01-01 0.5",
+            "2 a 2.50 2027-01-02 1.0",
+            "3 b 3.75 2027-01-03 1.5",
+            "4 b 5.00 2027-01-04 2.0");
+    assertThat(table.getSnapshotAt(9).scanFiles(Predicates.greaterThan("id", 1))).hasSize(1);
+    assertThat(table.findBatch(BatchId.of("stream", 7)).orElseThrow().version()).isEqualTo(6);
+    assertThat(table.findBatch(BatchId.of("stream", 6))).isEmpty();
+  }
+
+  @Test
+  void replaysTheLogWithoutCheckpoints() throws IOException {
+    // The staged list belongs to the first lease; all other metadata objects are checkpoints.
+    try (Stream<Path> paths = Files.walk(tableDirectory.resolve("metadata"))) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        if (!path.startsWith(tableDirectory.resolve("metadata/1"))) {
+          Files.delete(path);
+        }
+      }
+    }
+
+    assertThat(readRows()).hasSize(4);
+  }
+
+  @Test
+  void acceptsNewCommitsAndCheckpoints() {
+    Table table = catalog.loadTable(FormatFixture.TABLE);
+    engine.delete(table, "id < 4").commit(BatchId.of("delete", 2));
+
+    assertThat(table.checkpoint()).isTrue();
+    assertThat(readRows()).containsExactly("4 b 5.00 2027-01-04 2.0");
+    assertThat(table.verify().problems()).isEmpty();
+  }
+
+  private List<String> readRows() {
+    try (QueryResult result = engine.query(catalog, ROWS)) {
+      return result.readAllRows().stream().map(row -> (String) row.get(0)).toList();
+    }
+  }
+}
