@@ -26,6 +26,10 @@ final class DirectoryLister {
     try {
       return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
     } catch (NoSuchFileException e) {
+      // Newer JDKs report ENOTDIR with this type too.
+      if (Files.isRegularFile(root)) {
+        throw new NotDirectoryException(root.toString());
+      }
       return Optional.empty();
     } catch (FileSystemException e) {
       // ENOTDIR has no exception type: it occurs when a prefix of the key is itself an object.
