@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * parts however large the table is.
  */
 final class PageScan {
-  private static final int FIRST_WINDOW_PART_COUNT = 4;
+  private static final int FIRST_WINDOW_PART_COUNT = 2;
   private static final int MAX_WINDOW_PART_COUNT = 512;
   private static final int MAX_INLINE_PART_COUNT = 64;
   private static final int MAX_INLINE_MERGE_BYTE_COUNT = 1 << 20;
@@ -35,7 +35,7 @@ final class PageScan {
   // The parts that no window has reached, in start order.
   private List<StoredPart> pendingParts;
   private byte[] position;
-  private int windowPartCount;
+  private int windowPartCount = FIRST_WINDOW_PART_COUNT;
   private int byteCount;
   private ByteString resumeToken = ByteString.EMPTY;
 
@@ -45,11 +45,12 @@ final class PageScan {
     this.store = store;
     this.predicate = predicate;
     this.maxByteCount = maxByteCount;
-    position = start;
     ranges =
         clipRanges(
             PartitionRanges.computeRanges(predicate, sources.partitionFieldIds()),
             new KeyRange(start, KeyRange.ALL.end()));
+    // The first window has every part that covers this key, so they load in one round of requests.
+    position = ranges.isEmpty() ? start : ranges.get(0).start();
     pendingParts = sources.findOverlapping(ranges);
     boolean fitsInCache = Source.sumByteCounts(pendingParts) < store.getCache().getMaxByteCount();
     selector = new FileSelector(predicate, sources.partitionFieldIds(), fitsInCache, store);
@@ -57,8 +58,6 @@ final class PageScan {
 
   CompletableFuture<FilePage> readPage() {
     boolean isLong = pendingParts.size() > MAX_INLINE_PART_COUNT;
-    // A short scan is one window, so that all its parts load in one round of requests.
-    windowPartCount = isLong ? FIRST_WINDOW_PART_COUNT : MAX_INLINE_PART_COUNT;
     return Work.runTask(
             store,
             isLong,
