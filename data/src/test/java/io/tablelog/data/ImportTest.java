@@ -131,6 +131,14 @@ class ImportTest extends WarehouseTest {
   }
 
   @Test
+  void importsWithoutUsableJournal() throws Exception {
+    writeFile("journals", "not a directory");
+    writeParquet("lake/0.parquet", "SELECT 1 AS id");
+    engine.importFiles(createTable("id int"), getLocation()).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1");
+  }
+
+  @Test
   void adoptsOrRefusesForeignFieldIds() throws Exception {
     writeParquet("lake/0.parquet", "SELECT 1 AS a, 2 AS b", "FIELD_IDS {a: 2, b: 1}");
     Job job =

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +33,7 @@ class InputFileTest extends WarehouseTest {
       """
       {"id": 1, "tag": "a,b", "price": 1.5, "seen": "2024-05-01T09:15:00.250640Z"}
       {"tag": "", "ID": "2", "price": null}
-      {"id": 3.0, "price": -2, "seen": "2024-05-01 10:00:00+02"}
+        {"id": 3.0, "price": -2, "seen": "2024-05-01 10:00:00+02"}
       """;
 
   static Stream<Arguments> listEquivalentFiles() {
@@ -219,6 +220,19 @@ class InputFileTest extends WarehouseTest {
     Files.write(
         nanos, HexFormat.of().parseHex(hex.replace("00ca9a3b00000000", "01ca9a3b00000000")));
     assertThatThrownBy(() -> appendFile(table, nanos)).hasMessageContaining("row 1, column 'v'");
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failsWithoutDeadlockWhileWritingFiles() throws Exception {
+    Table table = createTable("id int not null");
+    Path path =
+        writeParquet(
+            "large.parquet", "SELECT nullif(i, 400000)::INT AS id FROM range(500000) r(i)");
+    for (int i = 0; i < 100; i++) {
+      assertThatThrownBy(() -> appendFile(table, path))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
   }
 
   @Test

@@ -150,6 +150,28 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
+  void rewritesLargeFilesOfSeveralPartitions() throws Exception {
+    Table table = createTable("id bigint, tag bigint, payload string", "tag");
+    appendFile(
+        table,
+        writeParquet(
+            "a.parquet",
+            "SELECT i AS id, i % 2 AS tag, sha256(i::VARCHAR) AS payload FROM range(1200000) r(i)"));
+    assertThat(listFiles(table)).hasSize(2).allMatch(file -> file.getByteCount() > 16 << 20);
+    engine
+        .merge(table, createSource(List.of(0, 0, "kept"), List.of(1, 2, "moved")), KEY)
+        .commitWithoutBatchId();
+    engine.delete(table, "id IN (2, 3)").commitWithoutBatchId();
+
+    assertThat(
+            queryRows("SELECT id, payload FROM t WHERE (tag = 0 OR tag = 2) AND id < 4 ORDER BY 1"))
+        .containsExactly(List.of(0L, "kept"), List.of(1L, "moved"));
+    assertThat(listFiles(table))
+        .extracting(DataFile::getRowCount)
+        .containsExactly(599_999L, 599_998L, 1L);
+  }
+
+  @Test
   void deletesWholeFilesWithoutReadingThem() throws IOException {
     Table table = createFilledTable();
     for (DataFile file : table.getSnapshot().scanFiles(Predicates.equal("tag", "a"))) {

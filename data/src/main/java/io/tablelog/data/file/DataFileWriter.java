@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Writes query results as data files of one commit, and uploads them. */
 public final class DataFileWriter {
@@ -67,23 +69,32 @@ public final class DataFileWriter {
 
   /** Writes the rows of {@code query}, which has the table's columns and types. */
   public List<DataFile> writeRows(String query) {
-    return writeFiles(query, false).getOrDefault(0, List.of());
+    return writeFiles(query, false, null).getOrDefault(0, List.of());
+  }
+
+  /**
+   * Writes rows that all belong to {@code partition}. This streams, whereas partitioning buffers.
+   */
+  public List<DataFile> writePartition(String query, Partition partition) {
+    return writeFiles(query, false, partition).getOrDefault(0, List.of());
   }
 
   /**
    * Writes rows with different values of the extra column {@link #GROUP_NUMBER} to different files.
    */
   public Map<Integer, List<DataFile>> writeGroups(String query) {
-    return writeFiles(query, true);
+    return writeFiles(query, true, null);
   }
 
-  private Map<Integer, List<DataFile>> writeFiles(String query, boolean grouped) {
+  private Map<Integer, List<DataFile>> writeFiles(
+      String query, boolean grouped, @Nullable Partition partition) {
+    List<Field> partitionFields = partition == null ? definition.getPartitionFields() : List.of();
     Path directory = session.createDirectory();
     try {
       List<WrittenFile> written =
           session
               .queryRows(
-                  formatCopy(query, grouped, directory.resolve("output")),
+                  formatCopy(query, grouped, partitionFields, directory.resolve("output")),
                   row ->
                       new WrittenFile(
                           Path.of(row.getString("filename")),
@@ -93,7 +104,7 @@ public final class DataFileWriter {
               .stream()
               .filter(file -> file.rowCount() > 0)
               .toList();
-      List<DataFile> files = uploadFiles(written);
+      List<DataFile> files = uploadFiles(written, partition);
       Map<Integer, List<DataFile>> filesByGroup = new HashMap<>();
       for (int index = 0; index < files.size(); index++) {
         int group =
@@ -110,7 +121,8 @@ public final class DataFileWriter {
   }
 
   /** Partitions by copies of the partition columns, so that the originals stay in the files. */
-  private String formatCopy(String query, boolean grouped, Path output) {
+  private String formatCopy(
+      String query, boolean grouped, List<Field> partitionFields, Path output) {
     List<String> columns =
         new ArrayList<>(List.of(Sql.joinNames(definition.getSchema().getFields())));
     List<String> keys = new ArrayList<>();
@@ -118,7 +130,7 @@ public final class DataFileWriter {
       columns.add(GROUP_NUMBER);
       keys.add(GROUP_NUMBER);
     }
-    for (Field field : definition.getPartitionFields()) {
+    for (Field field : partitionFields) {
       columns.add(
           Scalars.exportExpression(quoteName(field.name()), field.type())
               + " AS "
@@ -159,14 +171,19 @@ public final class DataFileWriter {
                     : Integer.toString(field.id())));
   }
 
-  private List<DataFile> uploadFiles(List<WrittenFile> written) {
+  private List<DataFile> uploadFiles(List<WrittenFile> written, @Nullable Partition partition) {
     AtomicLong completedCount = new AtomicLong();
     ProgressListener progress = session.getDatabase().getProgress();
     return Transfers.runConcurrently(
         written,
         UPLOAD_CONCURRENCY,
         local -> {
-          DataFile file = describeFile(local);
+          DataFile file =
+              ParquetFooter.readFile(local.path())
+                  .describeFile(definition)
+                  .setPath(allocator.allocatePath())
+                  .setPartition(partition == null ? parsePartition(local) : partition)
+                  .build();
           return store
               .uploadFile(file.getPath(), local.path())
               .thenRun(
@@ -177,17 +194,17 @@ public final class DataFileWriter {
         });
   }
 
-  private DataFile describeFile(WrittenFile file) {
-    DataFile.Builder builder =
-        ParquetFooter.readFile(file.path())
-            .describeFile(definition)
-            .setPath(allocator.allocatePath());
+  private Partition parsePartition(WrittenFile file) {
+    Partition partition = Partition.EMPTY;
     for (Field field : definition.getPartitionFields()) {
       String text = (String) file.partitionKeys().get(PARTITION_PREFIX + field.id());
-      builder.addPartitionValue(
-          field.id(),
-          text == null ? null : Value.of(field.type(), Scalars.parseExported(text, field.type())));
+      partition =
+          partition.append(
+              field.id(),
+              text == null
+                  ? null
+                  : Value.of(field.type(), Scalars.parseExported(text, field.type())));
     }
-    return builder.build();
+    return partition;
   }
 }

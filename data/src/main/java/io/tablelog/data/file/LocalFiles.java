@@ -38,9 +38,6 @@ import java.util.stream.IntStream;
 
 /** Data files that DuckDB can read: in place if they are local, and otherwise downloaded. */
 public final class LocalFiles implements AutoCloseable {
-  /** The column in which {@link #selectNumberedRows} returns the number of a row's file. */
-  public static final String FILE_NUMBER = "__tablelog_file";
-
   private static final int DOWNLOAD_CONCURRENCY = 32;
 
   private final TableDefinition definition;
@@ -120,25 +117,12 @@ public final class LocalFiles implements AutoCloseable {
 
   /** Returns a query for the rows of {@code files}, with the table's columns. */
   public String selectRows(List<DataFile> files) {
-    return files.isEmpty()
-        ? Sql.selectNoRows(definition.getSchema())
-        : selectLayouts(files, group -> "");
+    return files.isEmpty() ? Sql.selectNoRows(definition.getSchema()) : selectRows(files, Map.of());
   }
 
-  /** Like {@link #selectRows} for one or more files, with the extra column {@link #FILE_NUMBER}. */
-  public String selectNumberedRows(List<DataFile> files, ToIntFunction<DataFile> numbering) {
-    return selectLayouts(
-        files,
-        group ->
-            ", "
-                + selectByFile(
-                    group, file -> Integer.toString(numbering.applyAsInt(file)), PrimitiveType.INT)
-                + " AS "
-                + FILE_NUMBER);
-  }
-
-  private String selectLayouts(
-      List<DataFile> files, Function<List<DataFile>, String> extraColumns) {
+  /** Selects the rows of one or more files, with extra columns whose values depend on the file. */
+  public String selectRows(
+      List<DataFile> files, Map<String, ToIntFunction<DataFile>> extraColumns) {
     Map<Layout, List<DataFile>> groups =
         files.stream()
             .collect(
@@ -156,11 +140,25 @@ public final class LocalFiles implements AutoCloseable {
                                 selectColumn(layout, group, field)
                                     + " AS "
                                     + quoteName(field.name())),
-                        extraColumns.apply(group),
+                        selectExtraColumns(group, extraColumns),
                         Sql.formatPaths(
                             group.stream().map(file -> getLocalFile(file).path()).toList()),
                         Sql.formatPositionalNames(layout.root().children().size()))));
     return Sql.unionQueries(queries);
+  }
+
+  private static String selectExtraColumns(
+      List<DataFile> files, Map<String, ToIntFunction<DataFile>> columns) {
+    StringBuilder sql = new StringBuilder();
+    columns.forEach(
+        (name, value) ->
+            sql.append(", ")
+                .append(
+                    selectByFile(
+                        files, file -> Integer.toString(value.applyAsInt(file)), PrimitiveType.INT))
+                .append(" AS ")
+                .append(name));
+    return sql.toString();
   }
 
   private String selectColumn(Layout layout, List<DataFile> files, Field field) {

@@ -135,7 +135,7 @@ final class InputFileOpener {
 
   private InputFile.Layout describeJsonLines(Path path) {
     String keyQuery =
-        "SELECT DISTINCT CASE WHEN json_type(json) = 'OBJECT' THEN json_keys(json) END FROM read_json_objects(%s%s"
+        "SELECT DISTINCT CASE WHEN json LIKE '{%%' THEN json_keys(json) END FROM read_json_objects(%s%s"
             .formatted(Sql.formatPaths(List.of(path)), JsonSyntax.READER_OPTIONS);
     Set<String> keys = new TreeSet<>();
     for (Optional<Array> keyArray :

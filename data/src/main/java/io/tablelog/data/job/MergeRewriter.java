@@ -2,7 +2,7 @@ package io.tablelog.data.job;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.data.engine.Sql.quoteName;
-import static java.util.Objects.requireNonNull;
+import static io.tablelog.data.job.RewriteContext.FILE_NUMBER;
 import static java.util.stream.Collectors.joining;
 
 import io.tablelog.core.expression.Predicate;
@@ -30,16 +30,17 @@ import java.util.Set;
  */
 final class MergeRewriter implements Rewriter {
   private static final String SOURCE_ROW = "__tablelog_source_row";
+  private static final String MOVED = "__tablelog_moved";
   private static final int ROWS_PER_INSERT_GROUP = 2_000_000;
   private static final int PARTITION_GROUP_COUNT = 65_536;
 
   private final RewriteContext context;
   private final Session session;
-  private final List<Field> fields;
+
   private final List<Field> keys;
   private final Set<Field> updatedFields;
   private final String sourceRows;
-  private final Map<DataFile, Integer> fileNumbers = new HashMap<>();
+
   private final List<Integer> discardedFileNumbers = new ArrayList<>();
   private final Map<Integer, List<DataFile>> insertedFilesByGroup = new HashMap<>();
   private int round = 1;
@@ -48,7 +49,7 @@ final class MergeRewriter implements Rewriter {
     this.context = context;
     this.session = context.getSession();
     Schema schema = context.getDefinition().getSchema();
-    fields = schema.getFields();
+    List<Field> fields = schema.getFields();
     keys = keyColumns.stream().map(schema::getField).distinct().toList();
     checkArgument(!keys.isEmpty(), "A merge requires at least one key column");
     InputRows input = new InputRows(session, schema, source);
@@ -104,7 +105,7 @@ final class MergeRewriter implements Rewriter {
 
   @Override
   public void discardFiles(List<DataFile> files) {
-    files.forEach(file -> discardedFileNumbers.add(getFileNumber(file)));
+    files.forEach(file -> discardedFileNumbers.add(context.getFileNumber(file)));
   }
 
   @Override
@@ -115,40 +116,71 @@ final class MergeRewriter implements Rewriter {
               .formatted(round, discardedFileNumbers));
       discardedFileNumbers.clear();
     }
-    files.forEach(file -> fileNumbers.putIfAbsent(file, fileNumbers.size()));
+
     return context.processBatches(files, this::updateRows);
   }
 
-  /** Reads only the keys of {@code files}, and then rewrites those that have a match. */
+  /**
+   * Reads only the keys of {@code files}, and then rewrites those that have a match. The table
+   * {@code updates} has the source rows for each file, so that no rewrite joins the whole source.
+   */
   private List<FileRewrite> updateRows(LocalFiles local, List<DataFile> files) {
-    String join = " JOIN " + sourceRows + " s ON " + joinKeyConditions("t.%s = s.%s");
+    String moved =
+        context.getDefinition().getPartitionFields().stream()
+            .filter(updatedFields::contains)
+            .map(field -> " OR t.%1$s IS DISTINCT FROM s.%1$s".formatted(quoteName(field.name())))
+            .collect(joining("", "false", ""));
     session.execute(
-        "INSERT INTO matches SELECT %s, %s, %s, NULL FROM (%s) t%s"
+        """
+        CREATE OR REPLACE TEMP TABLE updates AS
+        SELECT s.*, m.%1$s, m.%2$s FROM %4$s s JOIN (
+          SELECT %1$s, %3$s, bool_or(%5$s) AS %2$s FROM (%6$s) t JOIN %4$s s ON %7$s GROUP BY 1, 2
+        ) m USING (%3$s);
+        INSERT INTO matches SELECT %1$s, %3$s, %8$s, NULL FROM updates
+        """
             .formatted(
-                LocalFiles.FILE_NUMBER,
+                FILE_NUMBER,
+                MOVED,
                 SOURCE_ROW,
-                round,
-                local.selectNumberedRows(files, this::getFileNumber),
-                join));
-    Set<Integer> matched =
-        Set.copyOf(
-            session.queryRows(
-                "SELECT DISTINCT file_number FROM matches WHERE first_round = " + round,
-                row -> row.getInt(1)));
-    String columns = Sql.joinItems(fields, this::selectMergedColumn);
+                sourceRows,
+                moved,
+                context.selectNumberedRows(local, files),
+                joinKeyConditions("t.%s = s.%s"),
+                round));
+    String matchedFiles = "SELECT DISTINCT " + FILE_NUMBER + " FROM updates";
+    Set<DataFile> filesWithMovedRows =
+        Set.copyOf(context.filterFiles(files, matchedFiles + " WHERE " + MOVED));
     return context.rewriteFiles(
-        local,
-        files.stream().filter(file -> matched.contains(getFileNumber(file))).toList(),
-        rows ->
-            "SELECT %s, %s FROM (%s) t LEFT%s"
-                .formatted(columns, LocalFiles.FILE_NUMBER, rows, join));
+        local, context.filterFiles(files, matchedFiles), new UpdateTransform(filesWithMovedRows));
   }
 
-  private String selectMergedColumn(Field field) {
-    String name = quoteName(field.name());
-    return updatedFields.contains(field)
-        ? "CASE WHEN %s IS NULL THEN t.%2$s ELSE s.%2$s END AS %2$s".formatted(SOURCE_ROW, name)
-        : "t." + name;
+  private final class UpdateTransform implements RewriteContext.Transform {
+    private final Set<DataFile> filesWithMovedRows;
+
+    UpdateTransform(Set<DataFile> filesWithMovedRows) {
+      this.filesWithMovedRows = filesWithMovedRows;
+    }
+
+    @Override
+    public String transformRows(String rows, List<DataFile> files) {
+      return "SELECT t.* REPLACE (%1$s) FROM (%2$s) t LEFT JOIN (FROM updates WHERE %3$s IN (SELECT unnest(%4$s))) s ON %5$s AND t.%3$s = s.%3$s"
+          .formatted(
+              Sql.joinItems(updatedFields, MergeRewriter::selectMergedColumn),
+              rows,
+              FILE_NUMBER,
+              files.stream().map(context::getFileNumber).toList(),
+              joinKeyConditions("t.%s = s.%s"));
+    }
+
+    @Override
+    public boolean changesPartition(DataFile file) {
+      return filesWithMovedRows.contains(file);
+    }
+  }
+
+  private static String selectMergedColumn(Field field) {
+    return "CASE WHEN %s IS NULL THEN t.%2$s ELSE s.%2$s END AS %2$s"
+        .formatted(SOURCE_ROW, quoteName(field.name()));
   }
 
   /** Writes the unmatched rows in groups, and later only the groups whose matches have changed. */
@@ -192,9 +224,5 @@ final class MergeRewriter implements Rewriter {
         """
             .formatted(group, sourceRows, SOURCE_ROW, round),
         row -> row.getInt(1));
-  }
-
-  private int getFileNumber(DataFile file) {
-    return requireNonNull(fileNumbers.get(file));
   }
 }

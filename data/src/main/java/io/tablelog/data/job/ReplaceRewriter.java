@@ -1,7 +1,5 @@
 package io.tablelog.data.job;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
@@ -13,9 +11,7 @@ import io.tablelog.data.sql.Condition;
 import io.tablelog.jobs.rewrite.FileRewrite;
 import io.tablelog.jobs.rewrite.Rewriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes the rows that satisfy a condition, and optionally inserts others that satisfy it. */
@@ -59,20 +55,18 @@ final class ReplaceRewriter implements Rewriter {
   }
 
   private List<FileRewrite> deleteRows(LocalFiles local, List<DataFile> files) {
-    Map<DataFile, Integer> indexes = new HashMap<>();
-    files.forEach(file -> indexes.put(file, indexes.size()));
     List<DataFile> affected =
-        context
-            .getSession()
-            .queryRows(
-                "SELECT DISTINCT %s FROM (%s) WHERE %s ORDER BY 1"
-                    .formatted(
-                        LocalFiles.FILE_NUMBER,
-                        local.selectNumberedRows(files, file -> requireNonNull(indexes.get(file))),
-                        condition.sql()),
-                row -> files.get(row.getInt(1)));
+        context.filterFiles(
+            files,
+            "SELECT DISTINCT %s FROM (%s) WHERE %s"
+                .formatted(
+                    RewriteContext.FILE_NUMBER,
+                    context.selectNumberedRows(local, files),
+                    condition.sql()));
     return context.rewriteFiles(
-        local, affected, rows -> "FROM (%s) WHERE %s IS NOT TRUE".formatted(rows, condition.sql()));
+        local,
+        affected,
+        (rows, group) -> "FROM (%s) WHERE %s IS NOT TRUE".formatted(rows, condition.sql()));
   }
 
   @Override

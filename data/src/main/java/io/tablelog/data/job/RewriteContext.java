@@ -13,15 +13,24 @@ import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.rewrite.FileRewrite;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The steps that every copy-on-write job takes in one session. */
 public final class RewriteContext {
+  /** The column with the {@linkplain #getFileNumber number} of a row's file. */
+  static final String FILE_NUMBER = "__tablelog_file";
+
+  /**
+   * From this size, a group has enough row groups to occupy the threads in a statement of its own.
+   */
+  private static final long LARGE_GROUP_BYTE_COUNT = 16 << 20;
+
   /** Bounds the local disk space for downloads, and for files that await their upload. */
   private static final long MAX_BATCH_BYTE_COUNT = 4L << 30;
 
@@ -31,6 +40,18 @@ public final class RewriteContext {
   private final Table table;
   private final TableDefinition definition;
   private final DataFileWriter writer;
+  private final Map<DataFile, Integer> fileNumbers = new HashMap<>();
+
+  /** Changes the rows of files. */
+  interface Transform {
+    /** Maps {@code rows}, a query over {@code files}, to a query that keeps its extra columns. */
+    String transformRows(String rows, List<DataFile> files);
+
+    /** Returns whether a row of {@code file} may move to another partition. */
+    default boolean changesPartition(DataFile file) {
+      return false;
+    }
+  }
 
   /** Creates a context that writes files of the size and order in {@code options}. */
   public RewriteContext(Session session, Table table, TableWrite write, CompactionOptions options) {
@@ -52,12 +73,28 @@ public final class RewriteContext {
     return writer;
   }
 
+  /** Returns a number that identifies {@code file} in this session. */
+  int getFileNumber(DataFile file) {
+    return fileNumbers.computeIfAbsent(file, unused -> fileNumbers.size());
+  }
+
+  /** Returns a query for the rows of {@code files}, with the extra column {@link #FILE_NUMBER}. */
+  String selectNumberedRows(LocalFiles local, List<DataFile> files) {
+    return local.selectRows(files, Map.of(FILE_NUMBER, this::getFileNumber));
+  }
+
+  /** Returns those of {@code files} whose numbers {@code query} returns. */
+  List<DataFile> filterFiles(List<DataFile> files, String query) {
+    Set<Integer> numbers = Set.copyOf(session.queryRows(query, row -> row.getInt(1)));
+    return files.stream().filter(file -> numbers.contains(getFileNumber(file))).toList();
+  }
+
   /** Copies the rows of each group into new files. */
   public List<FileRewrite> copyGroups(List<List<DataFile>> groups) {
     try (LocalFiles local =
         new LocalFiles(
             session, table, definition, groups.stream().flatMap(List::stream).toList())) {
-      return rewriteGroups(local, groups, rows -> rows);
+      return rewriteGroups(local, groups, (rows, files) -> rows);
     }
   }
 
@@ -84,8 +121,7 @@ public final class RewriteContext {
   }
 
   /** Replaces {@code files}, combining small ones, with the result of {@code transform}. */
-  List<FileRewrite> rewriteFiles(
-      LocalFiles local, List<DataFile> files, UnaryOperator<String> transform) {
+  List<FileRewrite> rewriteFiles(LocalFiles local, List<DataFile> files, Transform transform) {
     // A group is redone as a whole, so it stays well below the size of a full file.
     return rewriteGroups(
         local,
@@ -93,29 +129,48 @@ public final class RewriteContext {
         transform);
   }
 
-  /** {@code transform} maps a query for the rows to another, and keeps the column FILE_NUMBER. */
   private List<FileRewrite> rewriteGroups(
-      LocalFiles local, List<List<DataFile>> groups, UnaryOperator<String> transform) {
-    if (groups.isEmpty()) {
-      return List.of();
+      LocalFiles local, List<List<DataFile>> groups, Transform transform) {
+    List<FileRewrite> rewrites = new ArrayList<>();
+    List<List<DataFile>> smallGroups = new ArrayList<>();
+    for (List<DataFile> group : groups) {
+      if (groups.size() > 1 && FileGroups.sumByteCounts(group) < LARGE_GROUP_BYTE_COUNT) {
+        smallGroups.add(group);
+        continue;
+      }
+      String rows = transform.transformRows(selectNumberedRows(local, group), group);
+      boolean repartitioned = group.stream().anyMatch(transform::changesPartition);
+      rewrites.add(
+          new FileRewrite(
+              group,
+              repartitioned
+                  ? writer.writeRows(rows)
+                  : writer.writePartition(rows, group.get(0).getPartition())));
     }
+    if (!smallGroups.isEmpty()) {
+      rewrites.addAll(rewriteInOneStatement(local, smallGroups, transform));
+    }
+    return rewrites;
+  }
+
+  private List<FileRewrite> rewriteInOneStatement(
+      LocalFiles local, List<List<DataFile>> groups, Transform transform) {
     Map<DataFile, Integer> groupNumbers = new LinkedHashMap<>();
     for (int number = 0; number < groups.size(); number++) {
       for (DataFile file : groups.get(number)) {
         groupNumbers.put(file, number);
       }
     }
+    List<DataFile> files = List.copyOf(groupNumbers.keySet());
     String rows =
-        transform.apply(
-            local.selectNumberedRows(
-                List.copyOf(groupNumbers.keySet()),
+        local.selectRows(
+            files,
+            Map.of(
+                FILE_NUMBER,
+                this::getFileNumber,
+                DataFileWriter.GROUP_NUMBER,
                 file -> requireNonNull(groupNumbers.get(file))));
-    Map<Integer, List<DataFile>> outputs =
-        groups.size() == 1
-            ? Map.of(0, writer.writeRows(rows))
-            : writer.writeGroups(
-                "SELECT *, %s AS %s FROM (%s)"
-                    .formatted(LocalFiles.FILE_NUMBER, DataFileWriter.GROUP_NUMBER, rows));
+    Map<Integer, List<DataFile>> outputs = writer.writeGroups(transform.transformRows(rows, files));
     return IntStream.range(0, groups.size())
         .mapToObj(
             number -> new FileRewrite(groups.get(number), outputs.getOrDefault(number, List.of())))

@@ -15,9 +15,6 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.Transfers;
 import io.tablelog.storage.ObjectInfo;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,49 +71,43 @@ public final class ImportJob extends Job {
   private JobResult importFiles(ImportSource source, BatchId batch) {
     String name = ImportJournal.hashText(table.getLocation() + "\n" + source.directory());
     Path journalPath = journalDirectory.resolve("tablelog-import-" + name);
-    try {
-      List<DataFile> files = inspectFiles(source, table.getSnapshot().getDefinition(), journalPath);
+    TableDefinition definition = table.getDefinition();
+    try (ImportJournal journal = new ImportJournal(journalPath, definition, source.directory())) {
+      List<DataFile> files = inspectFiles(source, definition, journal);
       Committed committed = table.importFiles(source.directory(), files, batch);
-      Files.deleteIfExists(journalPath);
+      journal.deleteFile();
       return JobResult.create(committed, files, List.of(), 1);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot use the import journal " + journalPath + ": " + e, e);
     }
   }
 
   private List<DataFile> inspectFiles(
-      ImportSource source, TableDefinition definition, Path journalPath) throws IOException {
-    AtomicLong completedCount = new AtomicLong();
-    try (ImportJournal journal = new ImportJournal(journalPath, definition, source.directory())) {
-      Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
-          object ->
-              source
-                  .readFooter(stores, object)
-                  .thenApply(
-                      footer -> {
-                        DataFile file =
-                            FileInspector.inspectFile(
-                                definition, source.directory(), object.key(), footer);
-                        journal.recordFile(object, file);
-                        progress.reportProgress(
-                            "Reading footers",
-                            completedCount.incrementAndGet(),
-                            source.files().size());
-                        return file;
-                      });
-      List<DataFile> files = new ArrayList<>();
-      List<ObjectInfo> remaining = new ArrayList<>();
-      source
-          .files()
-          .forEach(
-              object ->
-                  journal
-                      .findFile(object)
-                      .ifPresentOrElse(files::add, () -> remaining.add(object)));
-      completedCount.set(files.size());
-      files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
-      files.removeIf(file -> file.getRowCount() == 0);
-      return files;
-    }
+      ImportSource source, TableDefinition definition, ImportJournal journal) {
+    List<DataFile> files = new ArrayList<>();
+    List<ObjectInfo> remaining = new ArrayList<>();
+    source
+        .files()
+        .forEach(
+            object ->
+                journal.findFile(object).ifPresentOrElse(files::add, () -> remaining.add(object)));
+    AtomicLong completedCount = new AtomicLong(files.size());
+    Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
+        object ->
+            source
+                .readFooter(stores, object)
+                .thenApply(
+                    footer -> {
+                      DataFile file =
+                          FileInspector.inspectFile(
+                              definition, source.directory(), object.key(), footer);
+                      journal.recordFile(object, file);
+                      progress.reportProgress(
+                          "Reading footers",
+                          completedCount.incrementAndGet(),
+                          source.files().size());
+                      return file;
+                    });
+    files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
+    files.removeIf(file -> file.getRowCount() == 0);
+    return files;
   }
 }

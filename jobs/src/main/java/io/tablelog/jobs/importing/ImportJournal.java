@@ -19,32 +19,38 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A local file with the descriptions that an unfinished import has computed. It only saves time: a
  * line that is damaged, or is about another definition or another version of a file, is not used.
  */
 final class ImportJournal implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ImportJournal.class);
+
   private final Path path;
   private final String definitionHash;
   private final Map<String, String> encodingsByKey = new HashMap<>();
-  private final Writer writer;
+  private Writer writer = Writer.nullWriter();
 
-  ImportJournal(Path path, TableDefinition definition, String directory) throws IOException {
+  ImportJournal(Path path, TableDefinition definition, String directory) {
     this.path = path;
     this.definitionHash =
         hashText(
             definition.toProto().toByteString().toString(StandardCharsets.ISO_8859_1) + directory);
-    Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
-    if (Files.exists(path)) {
+    try {
+      Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
+      writer = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
       try (Stream<String> lines = Files.lines(path, StandardCharsets.ISO_8859_1)) {
         lines
             .map(line -> line.split(" "))
             .filter(parts -> parts.length == 3 && parts[2].equals(hashText(parts[0] + parts[1])))
             .forEach(parts -> encodingsByKey.put(parts[0], parts[1]));
       }
+    } catch (IOException | UncheckedIOException e) {
+      logFailure(e);
     }
-    writer = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 
   static String hashText(String text) {
@@ -63,12 +69,32 @@ final class ImportJournal implements AutoCloseable {
       // The leading newline ends a line that a killed process left incomplete.
       writer.write("\n" + key + " " + encoding + " " + hashText(key + encoding));
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot write " + path + ": " + e.getMessage(), e);
+      logFailure(e);
+      close();
+    }
+  }
+
+  /** Deletes the journal of a committed import. */
+  void deleteFile() {
+    close();
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      logFailure(e);
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    writer.close();
+  public synchronized void close() {
+    try {
+      writer.close();
+    } catch (IOException e) {
+      logFailure(e);
+    }
+    writer = Writer.nullWriter();
+  }
+
+  private void logFailure(Exception failure) {
+    LOG.warn("Continuing without the import journal {}: {}", path, failure.toString());
   }
 }
