@@ -45,6 +45,7 @@
     <flink.version>2.3.0</flink.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <spark.version>4.1.4</spark.version>
     <!-- Only stylistic checks are disabled. -->
     <error-prone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:AddressSelection:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:InlineFormatString:OFF -Xep:InlineMeSuggester:OFF -Xep:MissingSummary:OFF -Xep:MixedMutabilityReturnType:OFF -Xep:NonApiType:OFF -Xep:StringSplitter:OFF</error-prone.options>

@@ -26,12 +26,12 @@
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-core</artifactId>
-      <version>1.12.0</version>
+      <version>${iceberg.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-api</artifactId>
-      <version>1.12.0</version>
+      <version>${iceberg.version}</version>
     </dependency>
     <dependency>
       <groupId>io.delta</groupId>

@@ -11,6 +11,7 @@ import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.server.http.HttpListener;
+import io.tablelog.server.iceberg.IcebergEndpoint;
 import io.tablelog.server.maintenance.CleanupSchedule;
 import io.tablelog.server.maintenance.CleanupScheduler;
 import io.tablelog.server.maintenance.IndexPreloader;
@@ -106,6 +107,9 @@ public final class TableServer implements AutoCloseable {
     Standby standby = new Standby(pool, scheduler, address, connectPeers());
     closeSteps.push(standby::close);
     http.addEndpoint("/", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
+    IcebergEndpoint iceberg = new IcebergEndpoint(pool, gate, scheduler);
+    closeSteps.addLast(iceberg::close);
+    http.addEndpoint(IcebergEndpoint.PATH + "/", iceberg);
     rpc.startServing(gate, standby::followTable);
   }
 

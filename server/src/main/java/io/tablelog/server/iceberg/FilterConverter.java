@@ -1,0 +1,88 @@
+package io.tablelog.server.iceberg;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import java.nio.ByteBuffer;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.expressions.BoundPredicate;
+import org.apache.iceberg.expressions.BoundReference;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionVisitors;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.ByteBuffers;
+
+/**
+ * Turns an Iceberg filter into a predicate that selects at least the same rows. Terms whose meaning
+ * differs between the two, such as "not equal" on a null, select every row.
+ */
+final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predicate> {
+  private final Schema schema;
+
+  private FilterConverter(Schema schema) {
+    this.schema = schema;
+  }
+
+  static Predicate convert(Expression filter, Schema schema, boolean caseSensitive) {
+    Expression bound =
+        Binder.bind(schema.asStruct(), Expressions.rewriteNot(filter), caseSensitive);
+    return ExpressionVisitors.visit(bound, new FilterConverter(schema));
+  }
+
+  @Override
+  public Predicate alwaysTrue() {
+    return Predicates.alwaysTrue();
+  }
+
+  @Override
+  public Predicate alwaysFalse() {
+    return Predicates.alwaysFalse();
+  }
+
+  @Override
+  public Predicate and(Predicate left, Predicate right) {
+    return Predicates.and(left, right);
+  }
+
+  @Override
+  public Predicate or(Predicate left, Predicate right) {
+    return Predicates.or(left, right);
+  }
+
+  @Override
+  public <T> Predicate predicate(BoundPredicate<T> term) {
+    if (!(term.term() instanceof BoundReference<T> reference)
+        || schema.asStruct().field(reference.fieldId()) == null
+        || !reference.type().isPrimitiveType()) {
+      return alwaysTrue();
+    }
+    String column = schema.findField(reference.fieldId()).name();
+    return switch (term.op()) {
+      case IS_NULL -> Predicates.isNull(column);
+      case NOT_NULL -> Predicates.isNotNull(column);
+      case EQ -> Predicates.equal(column, getLiteral(term));
+      // Iceberg orders -0.0 before 0.0, so a strict comparison may hold for equal values.
+      case LT, LT_EQ -> Predicates.lessThanOrEqual(column, getLiteral(term));
+      case GT, GT_EQ -> Predicates.greaterThanOrEqual(column, getLiteral(term));
+      case IN ->
+          Predicates.in(
+              column,
+              term.asSetPredicate().literalSet().stream()
+                  .map(FilterConverter::convertLiteral)
+                  .toList());
+      case STARTS_WITH -> Predicates.startsWith(column, getLiteral(term).toString());
+      default -> alwaysTrue();
+    };
+  }
+
+  private static Object getLiteral(BoundPredicate<?> term) {
+    return convertLiteral(term.asLiteralPredicate().literal().value());
+  }
+
+  private static Object convertLiteral(Object literal) {
+    if (literal instanceof ByteBuffer bytes) {
+      return ByteBuffers.toByteArray(bytes);
+    }
+    return literal instanceof CharSequence text ? text.toString() : literal;
+  }
+}

@@ -1,0 +1,207 @@
+package io.tablelog.server.iceberg;
+
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.storage.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** One table definition in Iceberg's terms, with the same field ids. Immutable. */
+final class IcebergLayout {
+  private final TableDefinition definition;
+  private final ObjectStore store;
+  private final Schema schema;
+  private final PartitionSpec spec;
+
+  IcebergLayout(TableDefinition definition, ObjectStore tableStore) {
+    this.definition = definition;
+    this.store = tableStore;
+    this.schema = new Schema(convertFields(definition.getSchema().getFields()));
+    PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
+    definition.getPartitionFields().forEach(field -> builder.identity(field.name()));
+    this.spec = builder.build();
+  }
+
+  TableDefinition getDefinition() {
+    return definition;
+  }
+
+  Schema getSchema() {
+    return schema;
+  }
+
+  PartitionSpec getSpec() {
+    return spec;
+  }
+
+  /** Returns how readers find the columns of imported files, which have no field ids. */
+  NameMapping createNameMapping() {
+    return NameMapping.of(mapFields(definition.getSchema().getFields()));
+  }
+
+  /** Returns the absolute location of {@code file}. An imported file's path already is one. */
+  String getLocation(DataFile file) {
+    String path = file.getPath();
+    return path.startsWith(Upload.DATA_PREFIX) ? store.getLocation(path) : path;
+  }
+
+  org.apache.iceberg.DataFile convertFile(DataFile file) {
+    DataFiles.Builder builder =
+        DataFiles.builder(spec)
+            .withPath(getLocation(file))
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(file.getByteCount())
+            .withMetrics(convertStatistics(file));
+    List<Field> partitionFields = definition.getPartitionFields();
+    if (partitionFields.isEmpty()) {
+      return builder.build();
+    }
+    PartitionData partition = new PartitionData(spec.partitionType());
+    for (int index = 0; index < partitionFields.size(); index++) {
+      Value value = file.getPartition().getValue(index);
+      partition.set(index, value == null ? null : convertValue(partitionFields.get(index), value));
+    }
+    return builder.withPartition(partition).build();
+  }
+
+  private Metrics convertStatistics(DataFile file) {
+    Map<Integer, Long> valueCounts = new HashMap<>();
+    Map<Integer, Long> nullCounts = new HashMap<>();
+    Map<Integer, Long> nanCounts = new HashMap<>();
+    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
+    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
+    for (ColumnStatistics column : file.getStatistics()) {
+      Field field = definition.getSchema().findField(column.fieldId()).orElse(null);
+      if (field == null
+          || definition.getSchema().getParentId(field.id())
+              != io.tablelog.core.schema.Schema.ROOT_ID) {
+        continue;
+      }
+      valueCounts.put(field.id(), file.getRowCount());
+      if (column.nullCount() >= 0) {
+        nullCounts.put(field.id(), column.nullCount());
+      }
+      boolean isFloatingPoint =
+          field.type() == PrimitiveType.FLOAT || field.type() == PrimitiveType.DOUBLE;
+      if (isFloatingPoint && column.nanCount() >= 0) {
+        nanCounts.put(field.id(), column.nanCount());
+      }
+      // Iceberg's readers prune by bounds alone, which exclude NaN, although NaN sorts last.
+      if (column.lowerBound() != null
+          && column.upperBound() != null
+          && (!isFloatingPoint || column.nanCount() == 0)) {
+        Type type = schema.findType(field.id());
+        lowerBounds.put(
+            field.id(),
+            Conversions.toByteBuffer(type, convertLowerBound(field, column.lowerBound())));
+        upperBounds.put(
+            field.id(), Conversions.toByteBuffer(type, convertValue(field, column.upperBound())));
+      }
+    }
+    return new Metrics(
+        file.getRowCount(), null, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
+  }
+
+  /** A zero stands for both signs, and Iceberg orders the negative one first. */
+  private static Object convertLowerBound(Field field, Value value) {
+    Object bound = convertValue(field, value);
+    if (bound instanceof Float number && number == 0) {
+      return -0.0f;
+    }
+    return bound instanceof Double number && number == 0 ? (Object) (-0.0) : bound;
+  }
+
+  private static Object convertValue(Field field, Value value) {
+    if (!(field.type() instanceof PrimitiveType primitive)) {
+      return value.toObject(field.type());
+    }
+    return switch (primitive) {
+      case DATE -> Math.toIntExact(value.toLong());
+      case TIMESTAMP, TIMESTAMP_NTZ -> value.toLong();
+      case BINARY -> ByteBuffer.wrap((byte[]) value.toObject(field.type()));
+      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, STRING -> value.toObject(field.type());
+    };
+  }
+
+  private MappedFields mapFields(List<Field> fields) {
+    return MappedFields.of(
+        fields.stream()
+            .map(
+                field ->
+                    field.type().getChildren().isEmpty()
+                        ? MappedField.of(field.id(), definition.getImportedNames(field.id()))
+                        : MappedField.of(
+                            field.id(),
+                            definition.getImportedNames(field.id()),
+                            mapFields(field.type().getChildren())))
+            .toList());
+  }
+
+  private static List<Types.NestedField> convertFields(List<Field> fields) {
+    return fields.stream()
+        .map(
+            field ->
+                field.nullable()
+                    ? Types.NestedField.optional(field.id(), field.name(), convertType(field))
+                    : Types.NestedField.required(field.id(), field.name(), convertType(field)))
+        .toList();
+  }
+
+  private static Type convertType(Field field) {
+    if (field.type() instanceof PrimitiveType primitive) {
+      return convertPrimitive(primitive);
+    } else if (field.type() instanceof DecimalType decimal) {
+      return Types.DecimalType.of(decimal.precision(), decimal.scale());
+    } else if (field.type() instanceof ListType list) {
+      Field element = list.element();
+      return element.nullable()
+          ? Types.ListType.ofOptional(element.id(), convertType(element))
+          : Types.ListType.ofRequired(element.id(), convertType(element));
+    } else if (field.type() instanceof MapType map) {
+      Type keyType = convertType(map.key());
+      return map.value().nullable()
+          ? Types.MapType.ofOptional(
+              map.key().id(), map.value().id(), keyType, convertType(map.value()))
+          : Types.MapType.ofRequired(
+              map.key().id(), map.value().id(), keyType, convertType(map.value()));
+    }
+    return Types.StructType.of(convertFields(field.type().getChildren()));
+  }
+
+  private static Type convertPrimitive(PrimitiveType type) {
+    return switch (type) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case INT -> Types.IntegerType.get();
+      case BIGINT -> Types.LongType.get();
+      case FLOAT -> Types.FloatType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case STRING -> Types.StringType.get();
+      case BINARY -> Types.BinaryType.get();
+      case DATE -> Types.DateType.get();
+      case TIMESTAMP -> Types.TimestampType.withZone();
+      case TIMESTAMP_NTZ -> Types.TimestampType.withoutZone();
+    };
+  }
+}

@@ -1,0 +1,229 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Append;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.client.TableWrite;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Value;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads tables with Iceberg's own REST client. */
+final class IcebergCatalogTest extends ServerFixture {
+  private static final TableIdentifier IDENTIFIER = TableIdentifier.of("default", TABLE);
+
+  private TableServer server;
+  private Catalog catalog;
+  private Table table;
+  private long nextId;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    server = startServer(configureServer());
+    catalog = openClient(server);
+    table = catalog.createTable(TABLE, DEFINITION);
+  }
+
+  @Test
+  void everyLoadOnAnyServerIsTheHead() throws IOException {
+    List<org.apache.iceberg.catalog.Catalog> readers =
+        List.of(openReader(server, "client"), openReader(startServer(configureServer()), "client"));
+    Random random = new Random(1);
+    for (int step = 0; step < 60; step++) {
+      String tag = "t" + random.nextInt(5);
+      switch (step == 30 ? -1 : random.nextInt(6)) {
+        case -1 -> table.alter(SchemaChange.renameColumn("id", "key"));
+        case 0 -> appendFiles(tag, 2_500);
+        case 1 -> replacePartition(tag);
+        case 2 -> table.restore(Math.max(1, table.getSnapshot().getVersion() - 3));
+        default -> appendFiles(tag, 2);
+      }
+      org.apache.iceberg.Table loaded = readers.get(random.nextInt(2)).loadTable(IDENTIFIER);
+
+      assertThat(loaded.currentSnapshot().snapshotId()).isEqualTo(table.getSnapshot().getVersion());
+      assertThat(planLocations(loaded.newScan())).isEqualTo(listLocations());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "server"})
+  void prunesByPartitionAndStatistics(String planningMode) {
+    appendFiles("a", 40_000);
+    appendFiles("b", 3);
+    org.apache.iceberg.Table loaded = openReader(server, planningMode).loadTable(IDENTIFIER);
+
+    assertThat(planLocations(loaded.newScan())).isEqualTo(listLocations());
+    assertThat(planLocations(loaded.newScan().filter(Expressions.equal("tag", "b")))).hasSize(3);
+    assertThat(planLocations(loaded.newScan().filter(Expressions.in("id", 7L, 40_001L))))
+        .hasSize(2);
+  }
+
+  @Test
+  void reusesUnchangedManifests() {
+    appendFiles("a", 3_000);
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, "client");
+    List<String> before = listManifests(reader.loadTable(IDENTIFIER));
+    appendFiles("b", 1);
+
+    assertThat(listManifests(reader.loadTable(IDENTIFIER)))
+        .containsAll(before)
+        .hasSize(before.size() + 1);
+  }
+
+  @Test
+  void cleanupKeepsAnExportUntilItsLeaseCloses() {
+    replacePartition("a");
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, "client");
+    org.apache.iceberg.Table loaded = reader.loadTable(IDENTIFIER);
+    long exportedVersion = table.getSnapshot().getVersion();
+    List<String> expectedLocations = listLocations();
+    replacePartition("a");
+    CleanupOptions options = CleanupOptions.DEFAULT.withRetention(Duration.ZERO);
+
+    assertThat(table.cleanup(options).oldestRetainedVersion()).isLessThanOrEqualTo(exportedVersion);
+    assertThat(planLocations(loaded.newScan())).isEqualTo(expectedLocations);
+
+    table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
+    assertThat(table.cleanup(options).orphanCount()).isEqualTo(3);
+    assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
+  }
+
+  @Test
+  void listsTablesAndRefusesWrites() {
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, "client");
+
+    assertThat(reader.listTables(Namespace.of("default"))).containsExactly(IDENTIFIER);
+    assertThatThrownBy(() -> reader.loadTable(IDENTIFIER).updateProperties().set("a", "b").commit())
+        .hasMessageContaining("read-only");
+    assertThatThrownBy(() -> reader.dropTable(IDENTIFIER)).hasMessageContaining("read-only");
+
+    catalog.dropTable(TABLE);
+    assertThat(reader.listTables(Namespace.of("default"))).isEmpty();
+    assertThatThrownBy(() -> reader.loadTable(IDENTIFIER)).isInstanceOf(NoSuchTableException.class);
+
+    table = catalog.createTable(TABLE, DEFINITION);
+    appendFiles("a", 1);
+    assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
+  }
+
+  private void appendFiles(String tag, int fileCount) {
+    try (Append append = table.beginAppend()) {
+      addFiles(append, tag, fileCount);
+      append.commitWithoutBatchId();
+    }
+  }
+
+  private void replacePartition(String tag) {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.removeFiles(transaction.scanFiles(Predicates.equal("tag", tag)));
+      addFiles(transaction, tag, 1);
+      transaction.commitWithoutBatchId();
+    }
+  }
+
+  private void addFiles(TableWrite write, String tag, int fileCount) {
+    for (int index = 0; index < fileCount; index++) {
+      Value id = Value.ofLong(nextId++);
+      write.addFile(
+          DataFile.builder()
+              .setPath(write.getFileAllocator().allocatePath())
+              .setByteCount(100)
+              .setRowCount(1)
+              .addPartitionValue(2, Value.ofString(tag))
+              .addStatistics(new ColumnStatistics(1, 0, -1, id, id))
+              .build());
+    }
+  }
+
+  private List<String> listLocations() {
+    return table.planScan(Predicates.alwaysTrue()).files().stream()
+        .map(table::getLocation)
+        .sorted()
+        .toList();
+  }
+
+  private static List<String> listManifests(org.apache.iceberg.Table loaded) {
+    return loaded.currentSnapshot().allManifests(loaded.io()).stream()
+        .map(ManifestFile::path)
+        .toList();
+  }
+
+  private static List<String> planLocations(TableScan scan) {
+    List<String> locations = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
+      tasks.forEach(task -> locations.add(task.file().location()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return locations.stream().sorted().toList();
+  }
+
+  private org.apache.iceberg.catalog.Catalog openReader(TableServer target, String planningMode) {
+    RESTSessionCatalog reader =
+        closeLater(
+            new RESTSessionCatalog(
+                properties -> HTTPClient.builder(properties).uri(properties.get("uri")).build(),
+                (context, properties) -> new StoreReader()));
+    reader.initialize(
+        "tablelog",
+        Map.of("uri", target.getHttpUri() + "/iceberg", "scan-planning-mode", planningMode));
+    return reader.asCatalog(SessionContext.createEmpty());
+  }
+
+  @SuppressWarnings("serial")
+  private final class StoreReader implements FileIO {
+    @Override
+    public InputFile newInputFile(String location) {
+      String key = location.substring(store.getLocation("").length());
+      return new InMemoryInputFile(location, store.get(key).join().orElseThrow().bytes());
+    }
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+      throw new UnsupportedOperationException(location);
+    }
+
+    @Override
+    public void deleteFile(String location) {
+      throw new UnsupportedOperationException(location);
+    }
+
+    @Override
+    public Map<String, String> properties() {
+      return Map.of();
+    }
+  }
+}
