@@ -138,7 +138,7 @@ final class ScalarConversions {
     return Sql.isExactNumber(typeName) || typeName.matches("FLOAT|DOUBLE");
   }
 
-  static boolean isTemporal(String typeName) {
+  private static boolean isTemporal(String typeName) {
     return typeName.equals("DATE") || typeName.startsWith("TIMESTAMP");
   }
 

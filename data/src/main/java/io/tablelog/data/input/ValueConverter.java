@@ -130,17 +130,8 @@ final class ValueConverter {
   private String convertJsonScalar(String json, Type type) {
     String parsed =
         ScalarConversions.parseText("json_extract_string(" + json + ", '$')", type, options);
-    String quoted = "starts_with(" + json + ", '\"')";
-    if (type == PrimitiveType.STRING || type == PrimitiveType.BINARY) {
-      return keepIf(quoted, parsed);
-    }
-    // Most values are unquoted numbers or strings without escapes, which need no second parse.
-    String text = "CAST(" + json + " AS VARCHAR)";
-    String direct =
-        ScalarConversions.isTemporal(Sql.formatType(type))
-            ? keepIf(quoted, ScalarConversions.parseText(text + "[2:-2]", type, options))
-            : ScalarConversions.parseText(text, type, options);
-    return "coalesce(" + direct + ", " + parsed + ")";
+    boolean needsString = type == PrimitiveType.STRING || type == PrimitiveType.BINARY;
+    return needsString ? keepIf("starts_with(" + json + ", '\"')", parsed) : parsed;
   }
 
   private String convertJsonContainer(String json, Field field, String path) {
