@@ -111,13 +111,13 @@ public final class Cleaner {
         .thenApply(head -> new CleanupSnapshot(head, head.getHeader().getRetention(), List.of()));
   }
 
-  /** Sweeps leases first: deleting a removed file makes its lease's listing miss the digest. */
+  /** The two sweeps keep separate progress, so slow listings do not delay the deletion of files. */
   private CompletableFuture<Void> deleteGarbage(CleanupSnapshot snapshot, boolean hasAdvanced) {
     FullSweep fullSweep = new FullSweep(context, snapshot);
     return new ClosedLeaseSweep(context, snapshot)
         .sweepLeases()
-        .thenCompose(
-            unused -> new ExpiredVersionSweep(context, snapshot, fullSweep).sweepVersions())
+        .runAfterBoth(
+            new ExpiredVersionSweep(context, snapshot, fullSweep).sweepVersions(), () -> {})
         .thenCompose(
             unused -> {
               if (context.options().fullSweep()) {

@@ -83,22 +83,37 @@ final class ClosedLeaseSweep {
 
   private CompletableFuture<Listing> listLease(Lease lease) {
     Listing listing = new Listing(lease, new ArrayList<>(), new ArrayList<>());
-    return Futures.mapConcurrently(
-            List.of(Upload.DATA_PREFIX, Upload.METADATA_PREFIX),
-            2,
-            prefix ->
-                context.visitListing(
-                    prefix + lease.getId() + "/",
-                    objects -> {
-                      classifyObjects(objects, listing);
-                      return completedFuture(null);
-                    }))
+    return listPrefix(Upload.DATA_PREFIX, listing)
+        .thenCompose(
+            unused ->
+                mayHaveMetadataOrphans(listing)
+                    ? listPrefix(Upload.METADATA_PREFIX, listing)
+                    : completedFuture(null))
         .thenApply(
             unused -> {
               // The usual case needs no keys, and a backlog of large commits would fill the heap.
               boolean needsKeys = !listing.matchesDigest() || mayHaveSkippedFiles(lease);
               return needsKeys ? listing : new Listing(lease, List.of(), listing.unconsumed());
             });
+  }
+
+  private CompletableFuture<Void> listPrefix(String root, Listing listing) {
+    String prefix = root + listing.lease().getId() + "/";
+    return new ParallelListing(
+            context.engine().getStore(), prefix, objects -> classifyObjects(objects, listing))
+        .visitObjects();
+  }
+
+  /**
+   * Most leases belong to streams whose appends all committed. Their only possible orphan is the
+   * staged list of a request without files of its own, which is left to the full sweep.
+   */
+  private static boolean mayHaveMetadataOrphans(Listing listing) {
+    Lease lease = listing.lease();
+    return lease.hasPinnedVersion()
+        || lease.getDataKeyDigest() == 0
+        || lease.getConsumedUploadRangesCount() > 2
+        || !listing.unconsumed().isEmpty();
   }
 
   private synchronized void classifyObjects(List<ObjectInfo> objects, Listing listing) {

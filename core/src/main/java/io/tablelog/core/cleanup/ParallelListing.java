@@ -1,0 +1,76 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectKeys;
+import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a prefix. The pages of one listing are sequential, so one that needs several is split into
+ * key ranges. Generated names start with a random hexadecimal digit, which balances the ranges; any
+ * other names are still listed exactly once.
+ *
+ * @param visitor gets each page, in any order and from any thread
+ */
+record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInfo>> visitor) {
+  CompletableFuture<Void> visitObjects() {
+    return store
+        .list(prefix, "")
+        .thenCompose(
+            page -> {
+              visitor.accept(page.objects());
+              return page.truncated()
+                  ? visitAfter(Iterables.getLast(page.objects()).key())
+                  : completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> visitAfter(String lastKey) {
+    String directory = lastKey.substring(0, lastKey.lastIndexOf('/') + 1);
+    List<CompletableFuture<Void>> ranges = new ArrayList<>();
+    String start = lastKey;
+    for (int digit = 1; digit < 16; digit++) {
+      String end = directory + Character.forDigit(digit, 16);
+      if (ObjectKeys.ORDER.compare(start, end) < 0) {
+        ranges.add(visitRange(start, end));
+        start = end;
+      }
+    }
+    ranges.add(visitRange(start, null));
+    return Futures.collect(ranges).thenAccept(unused -> {});
+  }
+
+  /** Visits the keys in (start, end], or all after {@code start} if {@code end} is null. */
+  private CompletableFuture<Void> visitRange(String start, @Nullable String end) {
+    String[] startAfter = {start};
+    return Futures.loop(
+        () ->
+            store
+                .list(prefix, startAfter[0])
+                .thenApply(
+                    page -> {
+                      List<ObjectInfo> inRange =
+                          page.objects().stream()
+                              .filter(
+                                  object ->
+                                      end == null
+                                          || ObjectKeys.ORDER.compare(object.key(), end) <= 0)
+                              .toList();
+                      visitor.accept(inRange);
+                      boolean continues =
+                          page.truncated() && inRange.size() == page.objects().size();
+                      if (continues) {
+                        startAfter[0] = Iterables.getLast(inRange).key();
+                      }
+                      return continues;
+                    }));
+  }
+}
