@@ -2,7 +2,6 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectKeys;
@@ -28,7 +27,7 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
             page -> {
               visitor.accept(page.objects());
               return page.truncated()
-                  ? visitAfter(Iterables.getLast(page.objects()).key())
+                  ? visitAfter(getLastKey(page.objects()))
                   : completedFuture(null);
             });
   }
@@ -68,9 +67,13 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
                       boolean continues =
                           page.truncated() && inRange.size() == page.objects().size();
                       if (continues) {
-                        startAfter[0] = Iterables.getLast(inRange).key();
+                        startAfter[0] = getLastKey(inRange);
                       }
                       return continues;
                     }));
+  }
+
+  private static String getLastKey(List<ObjectInfo> objects) {
+    return objects.get(objects.size() - 1).key();
   }
 }

@@ -24,6 +24,7 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 public final class S3ObjectStore implements ObjectStore {
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int MAX_BULK_OPERATION_COUNT = 32;
+  private static final int MAX_LISTING_COUNT = 256;
 
   private final String bucket;
   private final String rootPrefix;
@@ -36,6 +37,10 @@ public final class S3ObjectStore implements ObjectStore {
   /** Separate threads keep transfers, listings and deletes from delaying commits. */
   private final BlockingExecutor bulkExecutor =
       new BlockingExecutor("tablelog-s3-bulk", MAX_BULK_OPERATION_COUNT);
+
+  /** Listings are slow but small, so many may run at once, and none waits behind a deletion. */
+  private final BlockingExecutor listingExecutor =
+      new BlockingExecutor("tablelog-s3-listing", MAX_LISTING_COUNT);
 
   private volatile boolean bucketConfirmed;
 
@@ -52,7 +57,8 @@ public final class S3ObjectStore implements ObjectStore {
     this.bucket = bucket;
     this.rootPrefix = ObjectKeys.toDirectoryPrefix(prefix);
     this.transport =
-        new S3Transport(settings, bucket, MAX_REQUEST_COUNT + MAX_BULK_OPERATION_COUNT);
+        new S3Transport(
+            settings, bucket, MAX_REQUEST_COUNT + MAX_BULK_OPERATION_COUNT + MAX_LISTING_COUNT);
     this.transfers = new S3FileTransfers(transport);
     this.bucketOperations = new S3BucketOperations(transport, rootPrefix);
   }
@@ -159,12 +165,12 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ListPage> list(String prefix, String startAfter) {
-    return bulkExecutor.submitOperation(() -> bucketOperations.listObjects(prefix, startAfter));
+    return listingExecutor.submitOperation(() -> bucketOperations.listObjects(prefix, startAfter));
   }
 
   @Override
   public CompletableFuture<List<String>> listDirectories(String prefix) {
-    return bulkExecutor.submitOperation(() -> bucketOperations.listDirectories(prefix));
+    return listingExecutor.submitOperation(() -> bucketOperations.listDirectories(prefix));
   }
 
   @Override
@@ -176,6 +182,7 @@ public final class S3ObjectStore implements ObjectStore {
   public void close() {
     requestExecutor.close();
     bulkExecutor.close();
+    listingExecutor.close();
     transport.close();
   }
 
