@@ -34,6 +34,7 @@
     <module>cli</module>
     <module>bench</module>
     <module>bench-peers</module>
+    <module>promise-check</module>
     <module>architecture</module>
   </modules>
 

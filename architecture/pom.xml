@@ -39,6 +39,18 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-promise-check</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
       <artifactId>tablelog-flink</artifactId>
       <scope>test</scope>
       <exclusions>

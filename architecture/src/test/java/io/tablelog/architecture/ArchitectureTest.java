@@ -46,6 +46,7 @@ class ArchitectureTest {
           entry("spark", List.of("jobs")),
           entry("flink", List.of("jobs")),
           entry("cli", List.of("data", "server", "simulator")),
+          entry("promise-check", List.of("cli")),
           entry("bench", List.of("cli")),
           entry("bench-peers", List.of("bench")));
 
@@ -139,6 +140,18 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("io.tablelog..").and(resideOutsideOfPackages("io.tablelog.bench..")))
         .allowEmptyShould(true)
+        .check(classes);
+  }
+
+  @Test
+  void keepsPromiseRulesIndependentOfProduct() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.tablelog.promisecheck.check", "io.tablelog.promisecheck.history")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.tablelog..")
+                .and(resideOutsideOfPackages("io.tablelog.promisecheck..")))
         .check(classes);
   }
 

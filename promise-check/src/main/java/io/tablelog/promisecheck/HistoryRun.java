@@ -1,0 +1,109 @@
+package io.tablelog.promisecheck;
+
+import com.google.common.base.Preconditions;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.engine.Verification;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.promisecheck.fault.Deployment;
+import io.tablelog.promisecheck.fault.FaultScheduler;
+import io.tablelog.promisecheck.fault.RunSettings;
+import io.tablelog.promisecheck.history.History;
+import io.tablelog.promisecheck.history.RunSummary;
+import io.tablelog.promisecheck.workload.Conversions;
+import io.tablelog.promisecheck.workload.Workload;
+import io.tablelog.storage.ListPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+
+/** Runs the workload with faults, and records its history. */
+final class HistoryRun {
+  /** The first fault waits for this version, so that it hits a table under load. */
+  private static final long WARM_VERSION = 40;
+
+  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
+
+  private HistoryRun() {}
+
+  /** Returns the history, which is also written to {@code directory}/history. */
+  static History recordHistory(Path directory, RunSettings settings)
+      throws IOException, InterruptedException, ExecutionException {
+    Path historyDirectory = Files.createDirectories(directory.resolve("history"));
+    try (Deployment deployment = new Deployment(directory, settings)) {
+      try (Catalog catalog = deployment.openCatalog()) {
+        Table table = catalog.createTable(Workload.TABLE_NAME, Workload.DEFINITION);
+        deployment.startProcesses(historyDirectory);
+        waitUntil(
+            "version " + WARM_VERSION, () -> table.getSnapshot().getVersion() >= WARM_VERSION);
+      }
+      Map<String, Integer> faultCounts = FaultScheduler.injectFaults(deployment, settings);
+      long recoveryNanos = System.nanoTime();
+      List<String> survivors = deployment.finishClients();
+      try (Catalog catalog = deployment.openCatalog()) {
+        Table table = catalog.loadTable(Workload.TABLE_NAME);
+        deleteAllGarbage(table);
+        History.writeSummary(
+            historyDirectory,
+            new RunSummary(
+                Conversions.toLogEntries(
+                    table.readChanges(
+                        0, table.getSnapshot().getVersion(), Predicates.alwaysTrue())),
+                deployment.listDeletions(table),
+                listDataKeys(table),
+                Workload.RETENTION.toMillis(),
+                Workload.LEASE_TIMEOUT.toMillis(),
+                recoveryNanos,
+                survivors,
+                deployment.listUnexpectedExits(),
+                faultCounts));
+        Verification verification = table.verify();
+        Preconditions.checkState(
+            verification.isValid(), "The final check failed: %s", verification);
+      }
+    }
+    return History.readDirectory(historyDirectory);
+  }
+
+  /** Expires all versions but the head. Leases of clients are closed or expire. */
+  private static void deleteAllGarbage(Table table) throws InterruptedException {
+    waitUntil(
+        "the expiry of all old versions and client leases",
+        () -> {
+          table.cleanup(Workload.CLEANUP_OPTIONS);
+          Snapshot head = table.getSnapshot();
+          return head.getOldestRetainedVersion() == head.getVersion()
+              && table.getLeases().stream()
+                  .noneMatch(lease -> lease.timeout().compareTo(Workload.LEASE_TIMEOUT) <= 0);
+        });
+    table.cleanup(Workload.CLEANUP_OPTIONS.withFullSweep(true));
+  }
+
+  private static List<String> listDataKeys(Table table) {
+    List<String> keys = new ArrayList<>();
+    ListPage page;
+    do {
+      String lastKey = keys.isEmpty() ? "" : keys.get(keys.size() - 1);
+      page = table.getObjectStore().list("data/", lastKey).join();
+      page.objects().forEach(object -> keys.add(object.key()));
+    } while (page.truncated());
+    return keys;
+  }
+
+  private static void waitUntil(String description, BooleanSupplier condition)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      Preconditions.checkState(
+          System.nanoTime() < deadlineNanos, "Waited %s for %s", WAIT_TIMEOUT, description);
+      Thread.sleep(500);
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.tablelog.promisecheck.fault;
+
+import java.time.Duration;
+
+/**
+ * The size of a run.
+ *
+ * @param seed fixes the order of the faults and the clients' random choices, but not the timing
+ * @param duration how long faults are injected, unless the first of each kind takes longer
+ * @param thinkMillis the mean time between two appends of a client thread
+ * @param profile the simulator's latency profile
+ */
+public record RunSettings(
+    long seed, Duration duration, int clientCount, long thinkMillis, String profile) {}

@@ -1,0 +1,33 @@
+package io.tablelog.promisecheck.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One commit, as the change feed reports it. */
+public record LogEntry(
+    long version, Kind kind, Batch batch, List<FileRef> added, List<FileRef> removed) {
+  /** What the commit does. */
+  public enum Kind {
+    CREATE,
+    ALTER,
+    WRITE,
+    COMPACTION,
+    RESTORE
+  }
+
+  /** Returns the digest of a change feed, in which each entry's position counts. */
+  public static Digest computeFeedDigest(List<LogEntry> entries) {
+    List<Object> elements = new ArrayList<>();
+    for (LogEntry entry : entries) {
+      elements.add(
+          List.of(
+              elements.size(),
+              entry.version,
+              entry.kind,
+              entry.batch,
+              Digest.compute(entry.added),
+              Digest.compute(entry.removed)));
+    }
+    return Digest.compute(elements);
+  }
+}

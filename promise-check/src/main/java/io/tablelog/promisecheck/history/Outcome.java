@@ -1,0 +1,28 @@
+package io.tablelog.promisecheck.history;
+
+/** How a call ended. */
+public enum Outcome {
+  OK,
+  CONFLICT,
+  LEASE_CLOSED,
+  SOURCE_ID_MISMATCH,
+  VERSION_EXPIRED,
+  SCHEMA_CHANGED,
+  UNKNOWN,
+  UNAVAILABLE,
+  VERSION_UNAVAILABLE,
+  FILE_MISSING,
+  /** An error that the manual does not allow for this workload. */
+  UNEXPECTED_ERROR,
+  /** The process was killed during the call. */
+  NO_RESPONSE;
+
+  /** Returns whether the client was told that the request can never commit. */
+  public boolean isRefusal() {
+    return this == CONFLICT
+        || this == LEASE_CLOSED
+        || this == SOURCE_ID_MISMATCH
+        || this == VERSION_EXPIRED
+        || this == SCHEMA_CHANGED;
+  }
+}

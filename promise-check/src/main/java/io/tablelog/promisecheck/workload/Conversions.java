@@ -1,0 +1,122 @@
+package io.tablelog.promisecheck.workload;
+
+import com.google.common.base.Throwables;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Change;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.SourceIdMismatchException;
+import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.VersionExpiredException;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Value;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.SchemaChangedException;
+import io.tablelog.promisecheck.history.Batch;
+import io.tablelog.promisecheck.history.FileRef;
+import io.tablelog.promisecheck.history.LogEntry;
+import io.tablelog.promisecheck.history.Outcome;
+import io.tablelog.promisecheck.history.Request;
+import io.tablelog.promisecheck.history.Response;
+import io.tablelog.promisecheck.history.Row;
+import io.tablelog.promisecheck.history.RowRange;
+import io.tablelog.storage.ObjectNotFoundException;
+import io.tablelog.storage.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Converts between the types of the API and those of the history. */
+public final class Conversions {
+  private Conversions() {}
+
+  /** Reads a change feed to its end. */
+  public static List<LogEntry> toLogEntries(Iterable<Change> changes) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (Change change : changes) {
+      BatchId batch = change.entry().batch();
+      entries.add(
+          new LogEntry(
+              change.entry().version(),
+              LogEntry.Kind.valueOf(change.entry().kind().name()),
+              new Batch(batch.writerId(), batch.batchNumber(), batch.sourceId()),
+              toFileRefs(change.addedFiles()),
+              toFileRefs(change.removedFiles())));
+    }
+    return entries;
+  }
+
+  static List<FileRef> toFileRefs(List<DataFile> files) {
+    return files.stream().map(Conversions::toFileRef).toList();
+  }
+
+  static FileRef toFileRef(DataFile file) {
+    Value partition = Objects.requireNonNull(file.getPartition().getValue(0));
+    return new FileRef(Math.toIntExact(partition.toLong()), file.getPath());
+  }
+
+  static BatchId toBatchId(Batch batch) {
+    return BatchId.of(batch.writerId(), batch.number()).withSourceId(batch.sourceId());
+  }
+
+  static RowSource toRowSource(List<Row> rows) {
+    return RowSource.ofRows(
+        List.of("part", "id", "val"),
+        rows.stream().map(row -> List.<Object>of(row.partition(), row.id(), row.value())).toList());
+  }
+
+  static Predicate toPredicate(int partition) {
+    return partition == Request.ALL_PARTITIONS
+        ? Predicates.alwaysTrue()
+        : Predicates.equal("part", partition);
+  }
+
+  static Predicate toPredicate(RowRange range) {
+    return Predicates.and(
+        toPredicate(range.partition()), Predicates.between("id", range.minId(), range.maxId()));
+  }
+
+  static Response toResponse(Committed committed) {
+    return Response.createCommitted(committed.version(), committed.duplicate());
+  }
+
+  /** Classifies {@code failure} by its own type, as a caller's catch clause would. */
+  static Response toResponse(RuntimeException failure) {
+    Outcome outcome = classifyFailure(failure);
+    return Response.createFailure(
+        outcome,
+        failure instanceof SourceIdMismatchException mismatch ? mismatch.getOriginalVersion() : 0,
+        outcome == Outcome.UNEXPECTED_ERROR
+            ? Throwables.getStackTraceAsString(failure)
+            : failure.toString());
+  }
+
+  private static Outcome classifyFailure(RuntimeException failure) {
+    if (failure instanceof CommitConflictException) {
+      return Outcome.CONFLICT;
+    } else if (failure instanceof LeaseClosedException) {
+      return Outcome.LEASE_CLOSED;
+    } else if (failure instanceof SourceIdMismatchException) {
+      return Outcome.SOURCE_ID_MISMATCH;
+    } else if (failure instanceof VersionExpiredException) {
+      return Outcome.VERSION_EXPIRED;
+    } else if (failure instanceof SchemaChangedException) {
+      return Outcome.SCHEMA_CHANGED;
+    } else if (failure instanceof CommitOutcomeUnknownException) {
+      return Outcome.UNKNOWN;
+    } else if (failure instanceof VersionUnavailableException) {
+      return Outcome.VERSION_UNAVAILABLE;
+    } else if (failure instanceof ObjectNotFoundException) {
+      return Outcome.FILE_MISSING;
+    } else if (failure instanceof TableUnavailableException
+        || (failure instanceof StorageException storageFailure && storageFailure.isRetryable())) {
+      return Outcome.UNAVAILABLE;
+    }
+    return Outcome.UNEXPECTED_ERROR;
+  }
+}

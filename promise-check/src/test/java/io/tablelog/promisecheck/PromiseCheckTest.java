@@ -1,0 +1,30 @@
+package io.tablelog.promisecheck;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.promisecheck.check.HistoryChecker;
+import io.tablelog.promisecheck.check.Violation;
+import io.tablelog.promisecheck.fault.RunSettings;
+import io.tablelog.promisecheck.history.History;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class PromiseCheckTest {
+  @Test
+  void keepsEveryPromiseUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    RunSettings settings = new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none");
+
+    History history = HistoryRun.recordHistory(directory, settings);
+
+    List<Violation> violations = HistoryChecker.findViolations(history);
+    String report = Report.formatReport(history, violations);
+    System.out.println(report);
+    assertThat(violations).withFailMessage("%s in %s%n%s", settings, directory, report).isEmpty();
+    assertThat(history.summary().deletionNanos().keySet()).anyMatch(key -> key.startsWith("data/"));
+  }
+}
