@@ -53,15 +53,17 @@ class HistoryCheckerTest {
           new Anomaly(
               "a file that is removed twice",
               Rule.VALID_LOG,
-              history ->
-                  history.addCommit(
-                      70, new Merge(NEW_BATCH, List.of()), List.of(), List.of(FILE_A))),
+              history -> {
+                history.deletionNanos.put(FILE_A.path(), toNanos(80));
+                history.addCommit(70, new Merge(NEW_BATCH, List.of()), List.of(), List.of(FILE_A));
+              }),
           new Anomaly(
               "a path that is added twice",
               Rule.VALID_LOG,
               history ->
-                  history.addCommit(
-                      70, new Merge(NEW_BATCH, List.of()), List.of(FILE_C), List.of())),
+                  history.log.add(
+                      new LogEntry(
+                          7, LogEntry.Kind.COMPACTION, NEW_BATCH, List.of(FILE_C), List.of()))),
           new Anomaly(
               "a deleted log object",
               Rule.VALID_LOG,
@@ -107,8 +109,11 @@ class HistoryCheckerTest {
           new Anomaly(
               "a commit before an earlier one",
               Rule.COMMIT_ORDER,
-              history ->
-                  history.addCommit(35, new Merge(NEW_BATCH, List.of()), List.of(), List.of())),
+              history -> {
+                history.addCommit(71, new Merge(NEW_BATCH, List.of()), List.of(), List.of());
+                history.addCommit(
+                    70, new Merge(new Batch("job", 10, ""), List.of()), List.of(), List.of());
+              }),
           new Anomaly(
               "a plan that mixes two versions",
               Rule.SNAPSHOT_FILES,
@@ -243,7 +248,7 @@ class HistoryCheckerTest {
           new Anomaly(
               "a restore that changes nothing",
               Rule.RESTORED_FILES,
-              history -> history.addCommit(43, new Restore(NEW_BATCH, 5), List.of(), List.of())),
+              history -> history.addCommit(70, new Restore(NEW_BATCH, 5), List.of(), List.of())),
           new Anomaly(
               "a deleted live file",
               Rule.RETAINED_FILE,
