@@ -39,6 +39,7 @@ final class RoutedCall<R> {
 
   private static final int MAX_REDIRECT_COUNT = 2;
   private static final Duration DIRECT_JITTER = Duration.ofMillis(100);
+  private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration SERVER_RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
@@ -92,8 +93,28 @@ final class RoutedCall<R> {
     }
     if (direct == null) {
       failWithLastError();
+    } else if (order.stream().anyMatch(ServerMonitor::mayBeStalled)) {
+      scheduler.schedule(scheduler.drawJitter(DIRECT_JITTER), () -> waitForStalledServers(direct));
     } else {
       scheduler.schedule(scheduler.drawJitter(DIRECT_JITTER), () -> sendDirectly(direct));
+    }
+  }
+
+  /**
+   * Direct mode loads an index into every client and makes them compete for the log. Started by a
+   * short stall of overloaded servers, that load would prolong the stall.
+   */
+  private void waitForStalledServers(Supplier<TableService> direct) {
+    if (result.isDone()) {
+      return;
+    }
+    order.forEach(ServerMonitor::probeIfSuspected);
+    if (hasLiveAttempt()
+        || tryNextServer()
+        || order.stream().anyMatch(ServerMonitor::mayBeStalled)) {
+      scheduler.schedule(STALL_POLL_INTERVAL, () -> waitForStalledServers(direct));
+    } else {
+      sendDirectly(direct);
     }
   }
 

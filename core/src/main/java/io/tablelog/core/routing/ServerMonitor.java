@@ -25,6 +25,7 @@ final class ServerMonitor {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(5);
   private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(4);
+  private static final Duration STALL_PERIOD = Duration.ofSeconds(3);
   private static final int CHECKS_PER_TIMEOUT = 6;
   private static final int SILENT_CHECKS_BEFORE_PING = 2;
 
@@ -41,6 +42,7 @@ final class ServerMonitor {
   private long lastProbeNanos;
   private volatile long demotedUntilNanos;
   private volatile long recoveringUntilNanos;
+  private volatile long stalledUntilNanos;
   private volatile boolean suspected;
 
   ServerMonitor(
@@ -51,6 +53,7 @@ final class ServerMonitor {
     this.checkIntervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
     this.demotedUntilNanos = scheduler.getNanoTime();
     this.recoveringUntilNanos = demotedUntilNanos;
+    this.stalledUntilNanos = demotedUntilNanos;
   }
 
   String getAddress() {
@@ -73,6 +76,11 @@ final class ServerMonitor {
   /** Returns whether the server returned so recently that its caches may be empty. */
   boolean isRecovering() {
     return !suspected && scheduler.getNanoTime() - recoveringUntilNanos < 0;
+  }
+
+  /** Returns whether the server became silent so recently that it may only be stalled. */
+  boolean mayBeStalled() {
+    return suspected && scheduler.getNanoTime() - stalledUntilNanos < 0;
   }
 
   void demote() {
@@ -194,6 +202,9 @@ final class ServerMonitor {
       checkLimit =
           CHECKS_PER_TIMEOUT
               + (hasAnswered ? 2 * pingNanos : CONNECT_TIMEOUT.toNanos()) / checkIntervalNanos;
+      if (checkCount >= checkLimit && !suspected) {
+        stalledUntilNanos = scheduler.getNanoTime() + STALL_PERIOD.toNanos();
+      }
       scheduleCheck();
     }
     if (checkCount >= checkLimit) {

@@ -139,6 +139,17 @@ class ServerRouterTest {
   }
 
   @Test
+  void waitsForSilentServersBeforeItCommitsDirectly() {
+    servers.forEach(server -> server.paused = true);
+    CompletableFuture<CommitResponse> response = service.commit(COMMIT);
+    scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(direct.commits).isEmpty();
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(direct.commits).hasSize(1);
+    assertThat(response).isCompleted();
+  }
+
+  @Test
   void movesAStarvedDirectCommitToARecoveredServer() {
     servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
     direct.paused = true;
