@@ -2,6 +2,10 @@ package io.tablelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,35 @@ class UsageTest {
     assertThat(runner.runFailure(2, "tables", "--warehouse", "gs://bucket")).contains("s3://");
     runner.runFailure(2, "cluster");
     runner.runFailure(2, "--json");
+  }
+
+  @Test
+  void namesStorageErrorWhenTimeoutExpires() throws IOException {
+    HttpServer storage =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    storage.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    storage.start();
+    CommandRunner outageRunner =
+        new CommandRunner(
+            Map.of(
+                "TABLELOG_WAREHOUSE", "s3://bucket",
+                "AWS_ENDPOINT_URL", "http://127.0.0.1:" + storage.getAddress().getPort(),
+                "AWS_REGION", "us-east-1",
+                "AWS_ACCESS_KEY_ID", "test",
+                "AWS_SECRET_ACCESS_KEY", "test"));
+    try {
+      for (String arguments : new String[] {"tables --timeout 4s", "describe t --timeout 4s"}) {
+        assertThat(outageRunner.runCommand(arguments.split(" ")).errorOutput())
+            .contains("timeout of 4000 ms", "s3://bucket", "HTTP 503");
+      }
+    } finally {
+      storage.stop(0);
+    }
   }
 
   @Test

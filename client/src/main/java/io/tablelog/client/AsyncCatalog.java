@@ -205,9 +205,11 @@ public final class AsyncCatalog {
             () ->
                 names.completeExceptionally(
                     new StorageException(
-                        "Warehouse %s was not listed within the request timeout of %d ms"
+                        "Warehouse %s was not listed within the request timeout of %d ms: %s"
                             .formatted(
-                                warehouse.getLocation(""), settings.requestTimeout().toMillis()),
+                                warehouse.getLocation(""),
+                                settings.requestTimeout().toMillis(),
+                                warehouse.findLastFailure().orElse("no response from its storage")),
                         true)));
     return names.whenComplete((listed, failure) -> deadline.cancel());
   }
@@ -234,7 +236,18 @@ public final class AsyncCatalog {
   }
 
   private TableService createService(Scheduler handleScheduler) {
-    return new RetryingTableService(services.get(), handleScheduler, settings.requestTimeout());
+    return new RetryingTableService(
+        services.get(), handleScheduler, settings.requestTimeout(), this::describeDelay);
+  }
+
+  private String describeDelay() {
+    return warehouse
+        .findLastFailure()
+        .orElseGet(
+            () ->
+                "no response from the storage of "
+                    + warehouse.getLocation("")
+                    + " or from a server");
   }
 
   private TableSession createSession(

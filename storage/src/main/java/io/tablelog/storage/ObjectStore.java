@@ -47,6 +47,14 @@ public interface ObjectStore extends AutoCloseable {
    */
   CompletableFuture<Void> downloadFile(String key, Path target);
 
+  /**
+   * Describes the transient error of the request that ended last, if it had one. It explains a
+   * timeout that expires while an operation is still being retried.
+   */
+  default Optional<String> findLastFailure() {
+    return Optional.empty();
+  }
+
   /** Deletes any number of keys, not atomically. Absent keys are ignored. */
   CompletableFuture<Void> delete(List<String> keys);
 

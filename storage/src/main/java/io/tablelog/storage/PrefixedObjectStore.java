@@ -80,6 +80,11 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<String> findLastFailure() {
+    return store.findLastFailure();
+  }
+
+  @Override
   public void close() {}
 
   private ObjectInfo removePrefix(ObjectInfo info) {

@@ -36,8 +36,15 @@ public final class RetryingTableService implements TableService {
   private final TableService delegate;
   private final Scheduler scheduler;
   private final Duration timeout;
+  private final Supplier<String> describeDelay;
 
-  public RetryingTableService(TableService delegate, Scheduler scheduler, Duration timeout) {
+  /** {@code describeDelay} explains a timeout before which no attempt has failed. */
+  public RetryingTableService(
+      TableService delegate,
+      Scheduler scheduler,
+      Duration timeout,
+      Supplier<String> describeDelay) {
+    this.describeDelay = describeDelay;
     this.delegate = delegate;
     this.scheduler = scheduler;
     this.timeout = timeout;
@@ -128,8 +135,7 @@ public final class RetryingTableService implements TableService {
               .formatted(table, timeout.toMillis());
       result.completeExceptionally(
           cause == null
-              ? new ServiceException(
-                  Code.STORAGE_UNAVAILABLE, message + "; its storage may be unreachable")
+              ? new ServiceException(Code.STORAGE_UNAVAILABLE, message + ": " + describeDelay.get())
               : new ServiceException(cause.getCode(), message + ": " + cause.getMessage(), cause));
     }
   }

@@ -6,6 +6,8 @@ import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Retries single requests after transient errors, and sends a second copy of the slowest tenth.
+ * Retries single requests after transient errors, and sends a second copy of the slowest tenth. The
+ * upload of a small file is a single request, and reads the file on the calling thread.
  *
  * <p>{@link #createIfAbsent} never gives {@link CreateResult#UNKNOWN}: an outcome that stays
  * unknown fails the future. {@link CreateResult#ALREADY_EXISTS} may be caused by an earlier copy of
@@ -23,6 +26,8 @@ import java.util.function.Supplier;
 public final class HedgingObjectStore implements ObjectStore {
   /** 25 MB/s, about half of what one connection to S3 uploads. */
   private static final long NANOS_PER_BYTE = 40;
+
+  private static final int MAXIMUM_HEDGED_FILE_BYTE_COUNT = 4 << 20;
 
   private final ObjectStore store;
   private final Scheduler scheduler;
@@ -64,7 +69,12 @@ public final class HedgingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> uploadFile(String key, Path source) {
-    return store.uploadFile(key, source);
+    // Copies are sent from memory, because the caller may replace the file while one is in flight.
+    return Futures.call(
+        () ->
+            readSmallFile(source)
+                .map(bytes -> uploadBytes(key, bytes, source))
+                .orElseGet(() -> store.uploadFile(key, source)));
   }
 
   @Override
@@ -93,7 +103,34 @@ public final class HedgingObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<String> findLastFailure() {
+    return store.findLastFailure();
+  }
+
+  @Override
   public void close() {}
+
+  /** A file transfer outlasts a longer outage than a hedged request does. */
+  private CompletableFuture<Void> uploadBytes(String key, byte[] bytes, Path source) {
+    return Futures.recover(
+        put(key, bytes),
+        StorageException.class,
+        failure ->
+            failure.isRetryable()
+                ? store.uploadFile(key, source)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static Optional<byte[]> readSmallFile(Path source) {
+    try {
+      return Files.size(source) <= MAXIMUM_HEDGED_FILE_BYTE_COUNT
+          ? Optional.of(Files.readAllBytes(source))
+          : Optional.empty();
+    } catch (IOException failure) {
+      throw new StorageException(
+          "Cannot read the upload source " + source + ": " + failure, false, failure);
+    }
+  }
 
   private <T> CompletableFuture<T> hedge(
       HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {

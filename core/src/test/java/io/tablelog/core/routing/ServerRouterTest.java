@@ -41,7 +41,7 @@ class ServerRouterTest {
           () -> direct,
           RoutingSettings.DEFAULT);
   private final TableService service =
-      new RetryingTableService(router.createService(), scheduler, Duration.ofSeconds(30));
+      new RetryingTableService(router.createService(), scheduler, Duration.ofSeconds(30), () -> "");
 
   @BeforeEach
   void connect() {

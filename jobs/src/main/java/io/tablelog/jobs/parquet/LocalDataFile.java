@@ -25,7 +25,6 @@ import org.apache.parquet.io.LocalOutputFile;
  */
 final class LocalDataFile<T> {
   private static final long ROW_GROUP_BYTES = 64 << 20;
-  private static final int MAX_SINGLE_REQUEST_BYTES = 4 << 20;
   private static final int STATISTICS_LENGTH = 64;
 
   private final Partition partition;
@@ -70,13 +69,8 @@ final class LocalDataFile<T> {
   }
 
   /** Uploads the finished file, and deletes the local copy. */
-  CompletableFuture<Void> uploadFile(ObjectStore store, String path) throws IOException {
-    // Unlike a file transfer, a single request can be hedged.
-    CompletableFuture<Void> upload =
-        Files.size(file) <= MAX_SINGLE_REQUEST_BYTES
-            ? store.put(path, Files.readAllBytes(file))
-            : store.uploadFile(path, file);
-    return upload.whenComplete((unused, error) -> file.toFile().delete());
+  CompletableFuture<Void> uploadFile(ObjectStore store, String path) {
+    return store.uploadFile(path, file).whenComplete((unused, error) -> file.toFile().delete());
   }
 
   void discardFile() throws IOException {

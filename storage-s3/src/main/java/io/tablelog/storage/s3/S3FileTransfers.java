@@ -119,16 +119,17 @@ final class S3FileTransfers {
     retryOperation(
         () -> {
           S3Response response = transport.sendRequest(request);
-          if (response.getStatus() == 404) {
+          if (response.isUploadAbsent()) {
             // An attempt whose response was lost may have consumed the upload id.
             throw new UploadLostException(key);
           }
-          return XmlDocuments.parseResponse(response, "CompleteMultipartUploadResult");
+          return XmlDocuments.parseResponse(
+              response.requireNoError(), "CompleteMultipartUploadResult");
         });
   }
 
   private S3Response sendWithRetries(S3Request request) {
-    return retryOperation(() -> transport.sendRequest(request).requireSuccess());
+    return retryOperation(() -> transport.sendRequest(request).requireNoError());
   }
 
   /** The upload id is no longer valid, so only a new upload can establish the object's content. */

@@ -114,7 +114,7 @@ public final class S3ObjectStore implements ObjectStore {
             if (response.getStatus() == 412) {
               return CreateResult.ALREADY_EXISTS;
             }
-            response.requireSuccess();
+            response.requireNoError();
             return CreateResult.CREATED;
           } catch (StorageException e) {
             if (e.isRetryable()) {
@@ -131,7 +131,7 @@ public final class S3ObjectStore implements ObjectStore {
         () ->
             transport
                 .sendRequest(new S3Request(SdkHttpMethod.PUT, resolveKey(key), bytes))
-                .requireSuccess());
+                .requireNoError());
   }
 
   @Override
@@ -176,6 +176,11 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public String getLocation(String key) {
     return "s3://" + bucket + "/" + rootPrefix + ObjectKeys.validatePrefix(key);
+  }
+
+  @Override
+  public Optional<String> findLastFailure() {
+    return transport.findLastFailure();
   }
 
   @Override

@@ -21,7 +21,15 @@ record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
   private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)</Message>");
   private static final Set<Integer> TRANSIENT_CLIENT_STATUSES = Set.of(408, 409, 429);
   private static final Set<String> TRANSIENT_CLIENT_CODES =
-      Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch");
+      Set.of(
+          "RequestTimeout",
+          "IncompleteBody",
+          "BadDigest",
+          "XAmzContentSHA256Mismatch",
+          "TemporaryRedirect",
+          "KMS.ThrottlingException");
+  private static final Set<String> PERMANENT_EMBEDDED_CODES =
+      Set.of("AccessDenied", "AllAccessDisabled", "NoSuchBucket", "InvalidPart", "EntityTooSmall");
 
   int getStatus() {
     return http.statusCode();
@@ -32,21 +40,49 @@ record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
     return getStatus() == 404 && findInBody(ERROR_CODE).equals("NoSuchKey");
   }
 
+  /** Returns whether a multipart upload is absent, which a response with status 200 can report. */
+  boolean isUploadAbsent() {
+    return getStatus() == 404 || findInBody(ERROR_CODE).equals("NoSuchUpload");
+  }
+
+  /** Returns whether a later attempt may not get this response's error. */
+  boolean isTransientError() {
+    return !http.isSuccessful()
+        && ((getStatus() >= 500 && getStatus() != 501)
+            || TRANSIENT_CLIENT_STATUSES.contains(getStatus())
+            || TRANSIENT_CLIENT_CODES.contains(findInBody(ERROR_CODE)));
+  }
+
   /** Returns this response if its status is 2xx, and otherwise throws a classified exception. */
   S3Response requireSuccess() {
-    if (http.isSuccessful()) {
-      return this;
+    if (!http.isSuccessful()) {
+      throw new StorageException(describeError(), isTransientError());
     }
-    String code = findInBody(ERROR_CODE);
-    boolean retryable =
-        (getStatus() >= 500 && getStatus() != 501)
-            || TRANSIENT_CLIENT_STATUSES.contains(getStatus())
-            || TRANSIENT_CLIENT_CODES.contains(code);
-    throw new StorageException(
+    return this;
+  }
+
+  /**
+   * Like {@link #requireSuccess}, but also throws for an error in the body of a response with
+   * status 200. The body must not be an object's content.
+   */
+  S3Response requireNoError() {
+    String code = requireSuccess().findInBody(ERROR_CODE);
+    if (!code.isEmpty()) {
+      throw new StorageException(describeError(), !PERMANENT_EMBEDDED_CODES.contains(code));
+    }
+    return this;
+  }
+
+  String describeError() {
+    String text =
         "%s failed with HTTP %d %s %s"
-            .formatted(requestName, getStatus(), code, findInBody(ERROR_MESSAGE))
-            .strip(),
-        retryable);
+            .formatted(requestName, getStatus(), findInBody(ERROR_CODE), findInBody(ERROR_MESSAGE))
+            .strip();
+    // A request to the wrong region gets 301 or 400, and the response to a HEAD has no body.
+    return http.firstMatchingHeader("x-amz-bucket-region")
+        .filter(region -> getStatus() == 301 || getStatus() == 400)
+        .map(region -> text + " (the bucket requires AWS_REGION=" + region + ")")
+        .orElse(text);
   }
 
   String requireHeader(String name) {

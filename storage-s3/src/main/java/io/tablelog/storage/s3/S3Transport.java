@@ -9,6 +9,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -62,6 +63,7 @@ final class S3Transport implements AutoCloseable {
             thread.setDaemon(true);
             return thread;
           });
+  private volatile Optional<String> lastFailure = Optional.empty();
 
   S3Transport(S3Settings settings, String bucket, int maxConnectionCount) {
     this.settings = settings;
@@ -99,19 +101,24 @@ final class S3Transport implements AutoCloseable {
         SdkHttpRequest signed = signRequest(request, endpoint.getBucketUri(), credentials);
         S3Response response = executeRequest(requestName, signed, request, bodyReader);
         responded = true;
+        lastFailure =
+            response.isTransientError() ? Optional.of(response.describeError()) : Optional.empty();
         return response;
       } catch (IOException | IllegalStateException | RejectedExecutionException e) {
+        String message =
+            "%s failed at %s: %s".formatted(requestName, endpoint.getBucketUri().getAuthority(), e);
+        lastFailure = Optional.of(message);
         if (attempt == MAX_SEND_ATTEMPTS || !canResend(request, e)) {
-          throw new StorageException(
-              "%s failed at %s: %s"
-                  .formatted(requestName, endpoint.getBucketUri().getAuthority(), e),
-              !timeoutScheduler.isShutdown(),
-              e);
+          throw new StorageException(message, !timeoutScheduler.isShutdown(), e);
         }
       } finally {
         balancer.releaseEndpoint(endpoint, responded);
       }
     }
+  }
+
+  Optional<String> findLastFailure() {
+    return lastFailure;
   }
 
   @Override
@@ -153,8 +160,9 @@ final class S3Transport implements AutoCloseable {
     } finally {
       abortTask.cancel(false);
     }
-    if (response.httpResponse().statusCode() == 412) {
-      // MinIO closes the connection after this status without announcing it.
+    if (response.httpResponse().statusCode() == 412 && !settings.endpoints().isEmpty()) {
+      // MinIO closes the connection after this status without announcing it. Amazon S3 does
+      // not, and a new connection to it would cost a TLS handshake after each lost race.
       call.abort();
       return new S3Response(requestName, response.httpResponse(), new byte[0]);
     }
@@ -215,7 +223,7 @@ final class S3Transport implements AutoCloseable {
         .request();
   }
 
-  private static List<URI> resolveBucketUris(S3Settings settings, String bucket) {
+  static List<URI> resolveBucketUris(S3Settings settings, String bucket) {
     if (!settings.endpoints().isEmpty()) {
       return settings.endpoints().stream()
           .map(endpoint -> URI.create(SdkHttpUtils.appendUri(endpoint.toString(), bucket)))

@@ -4,6 +4,7 @@ import io.tablelog.storage.StorageException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +25,18 @@ final class XmlDocuments {
 
   /** Returns the root element of a successful response, which must be {@code expectedRootName}. */
   static Element parseResponse(S3Response response, String expectedRootName) {
-    byte[] body = response.requireSuccess().body();
+    // Some services keep a slow response alive with whitespace before the XML declaration.
+    String body = new String(response.requireSuccess().body(), StandardCharsets.UTF_8).strip();
     Element root;
     try {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
       DocumentBuilder builder = factory.newDocumentBuilder();
       builder.setErrorHandler(new DefaultHandler());
-      root = builder.parse(new ByteArrayInputStream(body)).getDocumentElement();
+      root =
+          builder
+              .parse(new ByteArrayInputStream(body.getBytes(StandardCharsets.UTF_8)))
+              .getDocumentElement();
     } catch (ParserConfigurationException | SAXException | IOException e) {
       throw new StorageException(response.requestName() + " returned invalid XML: " + e, true, e);
     }

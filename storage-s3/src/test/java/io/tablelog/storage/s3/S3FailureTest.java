@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +107,86 @@ class S3FailureTest {
                         + "</DeleteResult>"));
     openStore(endpoint).delete(List.of("key")).join();
     assertThat(requestCount).hasValue(3);
+  }
+
+  @Test
+  void neverReportsWriteWithErrorBodyAsSuccessful() throws IOException {
+    ObjectStore store =
+        openStore(startServer(exchange -> sendError(exchange, 200, "PreconditionFailed")));
+    assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
+    assertFailure(store.put("key", new byte[1]), true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"307,TemporaryRedirect", "400,KMS.ThrottlingException", "400,RequestTimeout"})
+  void retriesTransientErrorCode(int status, String code) throws IOException {
+    ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
+    assertFailure(store.get("key"), true);
+    assertThat(store.findLastFailure()).get().asString().contains(code);
+  }
+
+  @Test
+  void namesRegionOfBucketAfterRedirect() throws IOException {
+    URI endpoint =
+        startServer(
+            exchange -> {
+              exchange.getResponseHeaders().add("x-amz-bucket-region", "eu-west-1");
+              sendError(exchange, 301, "PermanentRedirect");
+            });
+    assertThatThrownBy(openStore(endpoint).head("key")::join)
+        .hasMessageContaining("AWS_REGION=eu-west-1");
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"InternalError,1", "NoSuchUpload,2"})
+  void completesMultipartUploadAfterErrorBodyAndWhitespace(
+      String code, int expectedStartCount, @TempDir Path directory) throws IOException {
+    AtomicInteger startCount = new AtomicInteger();
+    AtomicInteger completionCount = new AtomicInteger();
+    URI endpoint =
+        startServer(
+            exchange -> {
+              if (!exchange.getRequestMethod().equals("POST")) {
+                exchange.getResponseHeaders().add("ETag", "part");
+                sendBody(exchange, 200, "");
+              } else if (exchange.getRequestURI().getQuery().startsWith("uploads")) {
+                sendBody(
+                    exchange,
+                    200,
+                    "<InitiateMultipartUploadResult><UploadId>%d</UploadId></InitiateMultipartUploadResult>"
+                        .formatted(startCount.incrementAndGet()));
+              } else if (completionCount.incrementAndGet() == 1) {
+                sendError(exchange, 200, code);
+              } else {
+                sendBody(
+                    exchange, 200, " \n<?xml version='1.0'?> <CompleteMultipartUploadResult/>");
+              }
+            });
+    Path source = Files.write(directory.resolve("source"), new byte[9 << 20]);
+    openStore(endpoint).uploadFile("key", source).join();
+    assertThat(startCount).hasValue(expectedStartCount);
+    assertThat(completionCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "eu-west-1,bucket,https://bucket.s3.eu-west-1.amazonaws.com",
+    "eu-west-1,a.b,https://s3.eu-west-1.amazonaws.com/a.b",
+    "us-east-1,Legacy_Name,https://s3.us-east-1.amazonaws.com/Legacy_Name",
+    "cn-north-1,bucket,https://bucket.s3.cn-north-1.amazonaws.com.cn"
+  })
+  void computesAmazonAddressWithoutSendingRequest(String region, String bucket, URI expected) {
+    S3Settings settings =
+        S3Settings.fromEnvironment(
+            Map.of(
+                "AWS_REGION",
+                region,
+                "AWS_ACCESS_KEY_ID",
+                "test",
+                "AWS_SECRET_ACCESS_KEY",
+                "test"));
+    assertThat(S3Transport.resolveBucketUris(settings, bucket)).containsExactly(expected);
   }
 
   @Test
