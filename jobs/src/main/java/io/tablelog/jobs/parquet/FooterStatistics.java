@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -26,6 +27,9 @@ final class FooterStatistics {
   /** Null with Parquet libraries before 1.18, such as Spark's. */
   private static final Statistics.@Nullable _Fields NAN_COUNT =
       Statistics._Fields.findByName("nan_count");
+
+  private static final Pattern NUMERIC_DECIMAL_WRITERS =
+      Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB");
 
   private final FileMetaData metadata;
   private final ParquetField column;
@@ -95,6 +99,9 @@ final class FooterStatistics {
   private List<Value> decodeBounds(Statistics statistics) {
     Value lower = null;
     Value upper = null;
+    if (hasUnreliableBounds()) {
+      return List.of();
+    }
     if (statistics.isSetMin_value() && statistics.isSetMax_value() && hasKnownOrder()) {
       lower = decodeValue(statistics.getMin_value());
       upper = decodeValue(statistics.getMax_value());
@@ -106,6 +113,20 @@ final class FooterStatistics {
     return valid ? List.of(requireNonNull(lower), requireNonNull(upper)) : List.of();
   }
 
+  /**
+   * Several writers have compared decimals in byte arrays as plain bytes, although they declare the
+   * numeric order: Arrow before 4.0 ("parquet-cpp version"), ClickHouse, arrow-rs and parquet-go.
+   */
+  private boolean hasUnreliableBounds() {
+    return type instanceof DecimalType
+        && isByteArray()
+        && !NUMERIC_DECIMAL_WRITERS.matcher(String.valueOf(metadata.getCreated_by())).lookingAt();
+  }
+
+  private boolean isByteArray() {
+    return column.element().getType().name().endsWith("BYTE_ARRAY");
+  }
+
   private boolean hasKnownOrder() {
     return column.leafIndex() < metadata.getColumn_ordersSize()
         ? metadata.getColumn_orders().get(column.leafIndex()).getSetField() != null
@@ -114,8 +135,7 @@ final class FooterStatistics {
 
   /** Returns whether the signed comparison of old writers is the column's true order. */
   private boolean hasSignedOrder() {
-    return !ParquetTypes.isUnsigned(column.element())
-        && !column.element().getType().name().endsWith("BYTE_ARRAY");
+    return !ParquetTypes.isUnsigned(column.element()) && !isByteArray();
   }
 
   private @Nullable Value decodeValue(byte[] bytes) {

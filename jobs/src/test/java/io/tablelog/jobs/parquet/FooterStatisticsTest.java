@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Function;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
@@ -29,13 +30,20 @@ import org.junit.jupiter.api.Test;
 class FooterStatisticsTest {
   private static ColumnStatistics computeStatistics(
       Type type, ConvertedType annotation, Statistics... rowGroups) {
+    return computeStatistics("parquet-mr version 1.16.0", type, annotation, rowGroups);
+  }
+
+  private static ColumnStatistics computeStatistics(
+      String writer, Type type, ConvertedType annotation, Statistics... rowGroups) {
     SchemaElement element =
         new SchemaElement("c")
+            .setPrecision(4)
             .setType(type)
             .setConverted_type(annotation)
             .setRepetition_type(FieldRepetitionType.OPTIONAL);
     FileMetaData metadata =
         new FileMetaData()
+            .setCreated_by(writer)
             .setColumn_orders(List.of(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     for (Statistics statistics : rowGroups) {
       metadata.addToRow_groups(
@@ -100,6 +108,21 @@ class FooterStatisticsTest {
     Statistics legacy = new Statistics().setMin("a".getBytes(UTF_8)).setMax("z".getBytes(UTF_8));
     assertThat(computeStatistics(Type.BYTE_ARRAY, ConvertedType.UTF8, legacy).upperBound())
         .isNull();
+  }
+
+  @Test
+  void ignoresDecimalBoundsOfWritersThatCompareBytes() {
+    // As signed bytes, 200 (0x00C8) sorts before 1 and 300 (0x012C), so the minimum misses the 1.
+    Statistics bounds =
+        new Statistics()
+            .setMin_value(new byte[] {0, (byte) 0xC8})
+            .setMax_value(new byte[] {1, 0x2C});
+    Function<String, ColumnStatistics> computeForWriter =
+        writer ->
+            computeStatistics(writer, Type.FIXED_LEN_BYTE_ARRAY, ConvertedType.DECIMAL, bounds);
+    assertThat(computeForWriter.apply("parquet-cpp version 1.5.1-SNAPSHOT").lowerBound()).isNull();
+    assertThat(computeForWriter.apply("parquet-cpp-arrow version 4.0.0").lowerBound())
+        .isEqualTo(Value.ofLong(200));
   }
 
   @Test
