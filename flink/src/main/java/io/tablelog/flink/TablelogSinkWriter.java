@@ -4,8 +4,6 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.DurableLease;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.runtime.HedgingObjectStore;
-import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.parquet.PartitionedWriter;
 import io.tablelog.storage.ObjectStore;
@@ -34,6 +32,8 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, DataFile> {
   private final Duration leaseTimeout;
   private final RowConverter converter;
   private @Nullable DurableLease lease;
+  private @Nullable DurableLease previousLease;
+  private long rotationNanos;
   private @Nullable PartitionedWriter<@Nullable Object[]> files;
 
   TablelogSinkWriter(
@@ -55,7 +55,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, DataFile> {
       catalog.close();
       throw e;
     }
-    this.store = new HedgingObjectStore(table.getObjectStore(), SystemScheduler.getInstance());
+    this.store = table.getObjectStore();
     this.definition = definition;
     this.leaseTimeout = leaseTimeout;
     this.converter = new RowConverter(definition);
@@ -64,19 +64,37 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, DataFile> {
   @Override
   public void write(Row row, Context context) throws IOException {
     @Nullable Object[] values = converter.convertRow(row);
-    if (lease == null) {
-      lease = table.openLease(leaseTimeout);
-    }
     if (files == null) {
       files =
           new PartitionedWriter<>(
               definition,
               store,
-              lease.createFileAllocator()::allocatePath,
+              acquireLease().createFileAllocator()::allocatePath,
               () -> new ValuesWriteSupport(definition.getSchema()),
               LIMITS);
     }
     files.writeRow(converter.getPartition(values), values);
+  }
+
+  /**
+   * Cleanup deletes nothing under an open lease, so the lease is replaced after half its timeout.
+   * Its predecessor is renewed for one more period, because its last files may still be pending.
+   */
+  private DurableLease acquireLease() {
+    if (lease == null || System.nanoTime() - rotationNanos >= 0) {
+      DurableLease successor = table.openLease(leaseTimeout);
+      stopRenewal(previousLease);
+      previousLease = lease;
+      lease = successor;
+      rotationNanos = System.nanoTime() + leaseTimeout.toNanos() / 2;
+    }
+    return lease;
+  }
+
+  private static void stopRenewal(@Nullable DurableLease lease) {
+    if (lease != null) {
+      lease.close();
+    }
   }
 
   @Override
@@ -92,9 +110,8 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, DataFile> {
   @Override
   public void close() throws IOException {
     try (catalog) {
-      if (lease != null) {
-        lease.close();
-      }
+      stopRenewal(previousLease);
+      stopRenewal(lease);
       if (files != null) {
         files.close();
       }
