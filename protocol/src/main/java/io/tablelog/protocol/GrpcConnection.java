@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
+import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -186,16 +187,23 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
         .token()
         .ifPresent(token -> headers.put(Wire.AUTHORIZATION, Wire.BEARER_PREFIX + token));
     ResponseListener<R> listener = new ResponseListener<>();
-    ClientCall<Q, R> call =
-        channel
-            .get()
-            .newCall(
-                method,
-                CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS));
-    call.start(listener, headers);
-    call.request(1);
-    call.sendMessage(request);
-    call.halfClose();
+    // A call made inside an application's own gRPC handler would otherwise inherit its deadline and
+    // its cancellation, and their errors would count against the server.
+    Context callerContext = Context.ROOT.attach();
+    try {
+      ClientCall<Q, R> call =
+          channel
+              .get()
+              .newCall(
+                  method,
+                  CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS));
+      call.start(listener, headers);
+      call.request(1);
+      call.sendMessage(request);
+      call.halfClose();
+    } finally {
+      Context.ROOT.detach(callerContext);
+    }
     return listener.result;
   }
 
