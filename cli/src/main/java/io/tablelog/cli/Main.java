@@ -9,7 +9,6 @@ import io.tablelog.cli.framework.Console;
 import io.tablelog.cli.framework.ErrorReporter;
 import io.tablelog.cli.framework.GlobalOptions;
 import io.tablelog.cli.framework.Invocation;
-import io.tablelog.cli.framework.Quantities;
 import io.tablelog.cli.rows.AppendCommand;
 import io.tablelog.cli.rows.CompactCommand;
 import io.tablelog.cli.rows.DeleteCommand;
@@ -32,6 +31,7 @@ import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
 import io.tablelog.cli.table.VerifyCommand;
+import io.tablelog.core.unit.Units;
 import io.tablelog.simulator.StorageNodeCommand;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -196,7 +196,7 @@ public final class Main implements Invocation {
 
   private static Duration convertDuration(String text) {
     try {
-      return Quantities.parseDuration(text);
+      return Units.parseDuration(text);
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }

@@ -57,6 +57,23 @@ class TableCommandsTest {
   }
 
   @Test
+  void keepsVersionsForRetentionProperty() {
+    assertThat(runner.runFailure(2, "alter", "t", "--set-property", "retention=soon"))
+        .contains("retention", "7d");
+    runner.runFailure(2, "create", "u", "--schema", "x int", "--property", "retention=1");
+    runner.runText("alter", "t", "--set-property", "retention=30d");
+    assertThat(runner.runFailure(2, "cleanup", "t", "--retention", "0s")).contains("property");
+    runner.runText("alter", "t", "--set-property", "retention=0s");
+    assertThat(
+            runner
+                .runJson("cleanup", "t", "--retention", "1h")
+                .get("oldest_retained_version")
+                .asLong())
+        .isZero();
+    assertThat(runner.runJson("cleanup", "t").get("oldest_retained_version").asLong()).isEqualTo(5);
+  }
+
+  @Test
   void listsFilesByPredicateAndVersion() {
     assertThat(listFiles()).hasSize(3).allMatch(Path::isAbsolute).allMatch(Files::exists);
     assertThat(

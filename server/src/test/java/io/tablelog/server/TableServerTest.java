@@ -3,6 +3,7 @@ package io.tablelog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Context;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -70,6 +72,33 @@ class TableServerTest extends ServerFixture {
     assertThat(table.verify().problems()).isEmpty();
     assertThatThrownBy(() -> table.getSnapshotAt(2))
         .isInstanceOf(VersionUnavailableException.class);
+  }
+
+  @Test
+  void prefersRetentionPropertyToRetentionOfServer() throws Exception {
+    TableServer server =
+        startServer(
+            configureServer()
+                .setCleanup(
+                    Optional.of(new CleanupSchedule(Duration.ofMillis(100), Duration.ZERO))));
+    Table table =
+        openClient(server).createTable(TABLE, DEFINITION.withProperties(Map.of("retention", "1h")));
+    appendBatch(table, "writer", 1);
+    String orphanKey;
+    try (Transaction abandoned = table.beginTransaction()) {
+      orphanKey = writeFile(table, abandoned).getPath();
+    }
+    // The pass that deletes the orphan decides on retention first.
+    waitUntil(() -> table.getObjectStore().head(orphanKey).join().isEmpty());
+    assertThat(table.getSnapshotAt(1).getFileCount()).isZero();
+  }
+
+  @Test
+  void ignoresCancelledContextOfCaller() throws Exception {
+    GrpcConnection connection = connect(startServer(configureServer()));
+    Context.CancellableContext context = Context.ROOT.withCancellation();
+    context.cancel(null);
+    assertThat(context.call(connection::ping)).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test

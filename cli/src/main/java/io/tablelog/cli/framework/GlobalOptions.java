@@ -3,6 +3,7 @@ package io.tablelog.cli.framework;
 import static picocli.CommandLine.ScopeType.INHERIT;
 
 import com.google.common.base.CharMatcher;
+import io.tablelog.core.unit.Units;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -111,7 +112,7 @@ public final class GlobalOptions {
 
   public Duration getTimeout() {
     return Optional.ofNullable(timeout)
-        .or(() -> findVariable("TABLELOG_TIMEOUT").map(Quantities::parseDuration))
+        .or(() -> findVariable("TABLELOG_TIMEOUT").map(Units::parseDuration))
         .orElse(Duration.ofSeconds(30));
   }
 

@@ -6,6 +6,7 @@ import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
@@ -71,7 +72,7 @@ public final class CompactCommand extends EngineCommand {
         engine.createCompactor(
             table,
             new CompactionOptions(
-                filter, Quantities.parseByteCount(targetSize), sortColumns, rewriteAll));
+                filter, Units.parseByteCount(targetSize), sortColumns, rewriteAll));
     if (continuous) {
       checkArgument(!interval.isZero(), "--interval must be positive");
       compactor.runContinuously(

@@ -5,6 +5,7 @@ import io.tablelog.cli.framework.ProgressReporter;
 import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.FileTotals;
+import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -45,9 +46,7 @@ abstract class EngineCommand extends CatalogCommand {
         DataEngine.builder()
             .setEnvironment(getOptions().getEnvironment())
             .setProgressListener(this::showProgress);
-    Optional.ofNullable(memoryLimit)
-        .map(Quantities::parseByteCount)
-        .ifPresent(builder::setMemoryLimit);
+    Optional.ofNullable(memoryLimit).map(Units::parseByteCount).ifPresent(builder::setMemoryLimit);
     Optional.ofNullable(threadCount).ifPresent(builder::setThreadCount);
     Optional.ofNullable(temporaryDirectory).ifPresent(builder::setTemporaryDirectory);
     try (DataEngine engine = builder.build()) {

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Throwables;
 import io.tablelog.cli.framework.BaseCommand;
 import io.tablelog.cli.framework.CommandFailedException;
-import io.tablelog.cli.framework.Quantities;
+import io.tablelog.core.unit.Units;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.server.ServerSettings;
 import io.tablelog.server.TableServer;
@@ -103,7 +103,8 @@ public final class ServerCommand extends BaseCommand {
   @Option(
       names = "--retention",
       paramLabel = "DURATION",
-      description = "How long a superseded version stays readable (default: 7d).")
+      description =
+          "How long a superseded version stays readable, in tables without a retention property (default: 7d).")
   private Duration retention = CleanupSchedule.DEFAULT.retention();
 
   @Option(names = "--no-cleanup", description = "Schedule no cleanup.")
@@ -188,7 +189,7 @@ public final class ServerCommand extends BaseCommand {
     Optional.ofNullable(advertisedAddress).ifPresent(settings::setAdvertisedAddress);
     Optional.ofNullable(tokenFile).ifPresent(settings::setTokenFile);
     Optional.ofNullable(cacheSize)
-        .map(Quantities::parseByteCount)
+        .map(Units::parseByteCount)
         .ifPresent(settings::setCacheByteCount);
     return settings.build();
   }

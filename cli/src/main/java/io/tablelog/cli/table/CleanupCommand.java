@@ -9,6 +9,8 @@ import io.tablelog.client.Catalog;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,8 +28,9 @@ public final class CleanupCommand extends CatalogCommand {
   @Option(
       names = "--retention",
       paramLabel = "DURATION",
-      description = "How long a superseded version stays readable (default: 7d).")
-  private Duration retention = CleanupOptions.DEFAULT.retention();
+      description =
+          "How long a superseded version stays readable (default and minimum: the table's retention property; without one, the default is 7d).")
+  private @Nullable Duration retention;
 
   @Option(names = "--dry-run", description = "Report what would be deleted, and change nothing.")
   private boolean dryRun;
@@ -40,7 +43,8 @@ public final class CleanupCommand extends CatalogCommand {
   @Override
   protected void runWithCatalog(Catalog catalog) {
     CleanupOptions options =
-        CleanupOptions.DEFAULT.withRetention(retention).withDryRun(dryRun).withFullSweep(fullSweep);
+        new CleanupOptions(
+            Optional.ofNullable(retention), dryRun, fullSweep, CleanupOptions.DEFAULT.leaseGrace());
     CleanupResult result =
         ProgressReporter.runWithProgress(
             getConsole(), "cleaning up", () -> catalog.cleanupTable(tableName, options));

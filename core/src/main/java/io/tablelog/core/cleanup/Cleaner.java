@@ -9,6 +9,7 @@ import io.tablelog.core.format.Retention;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,6 +53,8 @@ public final class Cleaner {
   }
 
   private CompletableFuture<CleanupResult> cleanTable(TableState state) {
+    // Rejects a retention that is too short before any lease is marked.
+    var unused = context.options().resolveRetention(state.getHeader().getDefinition());
     StoreClock clock = new StoreClock(context, state.getSequence());
     CompletableFuture<List<Lease>> expiry =
         new LeaseExpiry(context, clock).expireLeases(state.getLeases().values());
@@ -81,12 +84,13 @@ public final class Cleaner {
 
   private CompletableFuture<Retention> collectGarbage(
       TableState state, StoreClock clock, List<Lease> assumedClosedLeases) {
+    Duration period = context.options().resolveRetention(state.getHeader().getDefinition());
     List<Lease> openLeases =
         state.getLeases().values().stream()
             .filter(lease -> !assumedClosedLeases.contains(lease))
             .toList();
     Retention current = state.getHeader().getRetention();
-    return new RetentionPolicy(engine.getLog(), clock, context.options().retention())
+    return new RetentionPolicy(engine.getLog(), clock, period)
         .findRetention(state, openLeases)
         .thenCompose(
             decision ->

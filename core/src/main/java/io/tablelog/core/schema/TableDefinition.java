@@ -98,6 +98,7 @@ public final class TableDefinition implements Serializable {
   /** Returns this definition with {@code addedProperties} set. */
   public TableDefinition withProperties(Map<String, String> addedProperties) {
     SortedMap<String, String> merged = new TreeMap<>(properties);
+    addedProperties.forEach(TableProperties::validateProperty);
     merged.putAll(addedProperties);
     return new TableDefinition(schema, partitionFieldIds, lastFieldId, merged, retiredNames);
   }
@@ -146,8 +147,11 @@ public final class TableDefinition implements Serializable {
 
   private TableDefinition applyChange(SchemaChange change) {
     if (change instanceof SchemaChange.SetProperty property) {
+      if (property.value() != null) {
+        return withProperties(Map.of(property.key(), property.value()));
+      }
       SortedMap<String, String> updated = new TreeMap<>(properties);
-      updated.compute(property.key(), (key, oldValue) -> property.value());
+      updated.remove(property.key());
       return new TableDefinition(schema, partitionFieldIds, lastFieldId, updated, retiredNames);
     }
     int[] lastId = {lastFieldId};

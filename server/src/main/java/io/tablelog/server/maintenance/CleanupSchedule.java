@@ -2,17 +2,19 @@ package io.tablelog.server.maintenance;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.cleanup.CleanupOptions;
 import java.time.Duration;
 
 /**
  * When a server cleans the tables that it commits to.
  *
  * @param interval between the starts of passes over an active table
- * @param retention how long a superseded version stays readable
+ * @param retention how long a superseded version stays readable, in tables without the {@code
+ *     retention} property
  */
 public record CleanupSchedule(Duration interval, Duration retention) {
   public static final CleanupSchedule DEFAULT =
-      new CleanupSchedule(Duration.ofMinutes(5), Duration.ofDays(7));
+      new CleanupSchedule(Duration.ofMinutes(5), CleanupOptions.DEFAULT_RETENTION);
 
   public CleanupSchedule {
     checkArgument(

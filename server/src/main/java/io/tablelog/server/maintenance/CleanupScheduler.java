@@ -11,6 +11,7 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.metrics.ServerMetrics;
@@ -61,7 +62,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final String address;
   private final List<String> members;
   private final Duration interval;
-  private final CleanupOptions options;
+  private final Duration defaultRetention;
   private final ServerMetrics metrics;
   private final Map<String, TrackedTable> tables = new HashMap<>();
   private final PeriodicTask task;
@@ -81,7 +82,7 @@ public final class CleanupScheduler implements AutoCloseable {
     this.address = address;
     this.members = members;
     this.interval = schedule.interval();
-    this.options = CleanupOptions.DEFAULT.withRetention(schedule.retention());
+    this.defaultRetention = schedule.retention();
     this.metrics = metrics;
     this.listedHour = getEpochHour();
     this.task =
@@ -216,11 +217,16 @@ public final class CleanupScheduler implements AutoCloseable {
             && members.contains(writer)
             && scheduler.getWallTime().toEpochMilli() - state.position().timestampMs()
                 < ACTIVE_COMMITTER_PERIOD.toMillis();
+    CleanupOptions options =
+        CleanupOptions.DEFAULT
+            .withRetention(
+                TableProperties.findRetention(state.getHeader().getDefinition())
+                    .orElse(defaultRetention))
+            .withFullSweep(fullSweep);
     // A directory need not be a table, and an active committer cleans its table itself.
     return state.getSequence() == 0 || hasOtherCommitter
         ? completedFuture(0L)
-        : Cleaner.runPass(
-                engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
+        : Cleaner.runPass(engine, pool, engine.getName(), scheduler, options)
             .thenApply(CleanupResult::countDeletedObjects);
   }
 
