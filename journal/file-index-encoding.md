@@ -59,4 +59,13 @@ builds an interval tree for a column on first use, at 8 bytes per file. The figu
 The profile showed cache misses in `FileList.get`, so I expected the last change to help. It did not.
 What remains of a key lookup is about 10 µs per part, spread over many misses.
 
+A profile of a loaded server then showed the evaluator's own dispatch. With 2 million files, 8 threads
+and a partition range in the predicate, three alternating runs gave this CPU time per lookup:
+
+| Change | CPU (ms) |
+|---|---|
+| Before | 1.57 to 1.68 |
+| Dispatch on classes instead of interfaces | 1.35 to 1.50 |
+| Also evaluate statistics before partition conditions | 1.32 to 1.37 |
+
 A scan whose parts exceed the cache builds no tree, because it would be evicted before its next use.

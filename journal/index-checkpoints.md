@@ -58,13 +58,49 @@ cut the index right after the merges from 700 MB to 578 MB, of which 551 MB are 
 Saved credit was at first spendable all at once, and one checkpoint of a 50-million-file preload took
 8.8 s. A checkpoint now spends at most 512 MiB of it.
 
+## Tier inflation
+
+A cold plan of the real 50-million-file table read 20 parts, 27 MB. Its parts were in tiers up to 12,
+where 9 holds the whole table. Merges took whole parts, so the outputs of neighboring jobs overlapped at
+their ends. Those overlaps looked like extra runs and caused further merges that gained little.
+`FileIndexTest.keepsDepthLowWhenRunsExceedOneMergeJob` reproduces this with small parts.
+
+| Tier merges | Mean depth | Final depth | Highest tier | Bytes written / changed |
+|---|---|---|---|---|
+| Whole parts | 12.7 | 17 | 12 | 5.3 |
+| Cut at exact keys between jobs, and where the credit ends | 11.8 | 15 | 11 | 5.0 |
+| Also cut where the overlap begins and ends | 10.5 | 9 | 9 | 4.7 |
+
+After a new preload, that plan made 44 to 46 requests in all instead of 58 to 61, and a table a tenth of
+the size needs 42 to 46. Reading single blocks with range requests was not built: their offsets and
+checksums would double the manifest.
+
+## The cold start
+
+A trace of a cold plan (`experiments/scale/ColdStartTrace.java`) showed two more costs.
+
+- The hint was written only at checkpoints. A head over 32 objects past it cost 224 probes, each on a
+  new thread and connection. The hint is now also written at every 16th object. Its gain in time was
+  not measured apart.
+- The S3 signer initialized after the HTTP client. Overlapping them brought the first response 17 to
+  147 ms earlier in all of 8 alternating pairs, with no class data archive and a load average near 70.
+
+About half of what remains passes before the first response, in class loading and client construction.
+
 ## Measurements
 
 `FileIndexBenchmark`, on a local directory, one run each on a shared host. The ratio is stored
 checkpoint bytes, manifests included, over the stored bytes of the entries' file sets. That is stricter
 than the ratio to whole log objects. Depth is the most parts that cover one key.
 
-RESULTS
+| Phase | 5 million files: ratio, depth | 50 million, before the fixes above: ratio, depth |
+|---|---|---|
+| Preload, each commit over all partitions | 1.8, 2 | 3.2, 11 |
+| 300 checkpoints of streams and compaction | 1.4, 6 | 4.2, 10 |
+| Merges of a fifth of the table | 2.8, 6 | 1.9, 12 |
+| 30 more checkpoints of streams | 12.7, 5 | 22.2, 13 |
+
+The preload of 50 million files took 160 s, with generation, staging and checkpoints in sequence.
 
 The last phase spends the credit of the merges before it. The bound is amortized, and does not hold for
 every window.

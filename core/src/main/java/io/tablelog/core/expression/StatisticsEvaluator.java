@@ -3,13 +3,13 @@ package io.tablelog.core.expression;
 import io.tablelog.core.expression.BoundPredicate.Comparison;
 import io.tablelog.core.expression.BoundPredicate.In;
 import io.tablelog.core.expression.BoundPredicate.IsNull;
-import io.tablelog.core.expression.BoundPredicate.Junction;
 import io.tablelog.core.expression.BoundPredicate.Leaf;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Value;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * so a column is treated as three sets that may each be present: nulls, NaNs and bounded values.
  */
 final class StatisticsEvaluator {
+  /** Not generic, because a generic function would cast its argument to an interface. */
+  private interface LeafTest {
+    boolean testLeaf(Leaf leaf);
+  }
+
   private StatisticsEvaluator() {}
 
   static boolean mayMatch(BoundPredicate predicate, DataFile file) {
@@ -37,18 +42,31 @@ final class StatisticsEvaluator {
         leaf -> evaluateLeaf(leaf, statisticsByFieldId.apply(leaf.fieldId()), rowCount, false));
   }
 
-  private static boolean evaluateLeaves(
-      BoundPredicate predicate, java.util.function.Predicate<Leaf> test) {
-    if (predicate instanceof Leaf leaf) {
-      return test.test(leaf);
+  private static boolean evaluateLeaves(BoundPredicate predicate, LeafTest test) {
+    // These tests name classes. Before Java 23, a test against an interface writes to a per-class
+    // cache, on which concurrent scans contend.
+    if (predicate instanceof BoundPredicate.And and) {
+      return !containsResult(and.children(), test, false);
     }
-    boolean conjunction = predicate instanceof BoundPredicate.And;
-    for (BoundPredicate child : ((Junction) predicate).children()) {
-      if (evaluateLeaves(child, test) != conjunction) {
-        return !conjunction;
+    if (predicate instanceof BoundPredicate.Or or) {
+      return containsResult(or.children(), test, true);
+    }
+    if (predicate instanceof In in) {
+      return test.testLeaf(in);
+    }
+    return predicate instanceof Comparison comparison
+        ? test.testLeaf(comparison)
+        : test.testLeaf((IsNull) predicate);
+  }
+
+  private static boolean containsResult(
+      List<BoundPredicate> predicates, LeafTest test, boolean result) {
+    for (int index = 0; index < predicates.size(); index++) {
+      if (evaluateLeaves(predicates.get(index), test) == result) {
+        return true;
       }
     }
-    return conjunction;
+    return false;
   }
 
   private static boolean evaluateLeaf(Leaf leaf, DataFile file, boolean everyRow) {

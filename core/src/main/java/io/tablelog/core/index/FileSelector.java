@@ -6,7 +6,10 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +34,11 @@ final class FileSelector {
       List<Integer> partitionFieldIds,
       boolean mayIndexBounds,
       PartStore store) {
-    this.predicate = predicate;
     this.store = store;
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
     fieldIds.removeAll(partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
+    this.predicate = readsStatistics ? moveStatisticsFirst(predicate, fieldIds) : predicate;
     boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
   }
 
@@ -86,6 +89,19 @@ final class FileSelector {
     }
     return Work.computeValue(
         store, fileCount > 4 * Work.MAX_INLINE_FILE_COUNT, () -> filterPartitions(files, spans));
+  }
+
+  /** Key ranges have already applied most partition conditions, so those rarely reject a file. */
+  private static BoundPredicate moveStatisticsFirst(
+      BoundPredicate predicate, List<Integer> statisticsFieldIds) {
+    if (!(predicate instanceof BoundPredicate.And and)) {
+      return predicate;
+    }
+    Set<Integer> fieldIds = Set.copyOf(statisticsFieldIds);
+    List<BoundPredicate> children = new ArrayList<>(and.children());
+    children.sort(
+        Comparator.comparing(child -> Collections.disjoint(fieldIds, child.getFieldIds())));
+    return new BoundPredicate.And(children);
   }
 
   private static List<Span> findSpans(SortedFiles files, List<KeyRange> ranges) {
