@@ -23,8 +23,8 @@ expire while its lease is open.
 Two racing cleaners can each leave such a file to the other. The full sweep finds it.
 
 **Orphans by digest.** Finding a lease's committed paths would mean reading the log over its lifetime. The lease keeps the
-sum of its committed keys' hashes, so the usual listing is confirmed with no read. Leases are swept before removed
-files are deleted, since a deletion breaks the sum.
+sum of its committed keys' hashes, so the usual listing is confirmed with no read. A deletion breaks the sum, which
+costs a read of the log, but only when retention is shorter than a lease's life.
 
 **The full sweep uses Bloom filters**, 3 bytes per retained file against 8 for sorted hashes. A false positive only keeps
 an orphan, and the next sweep has another salt.
@@ -37,4 +37,20 @@ an orphan, and the next sweep has another salt.
   ahead would have stopped cleanup for a year. The pass now compares the clocks, and uses a later object.
 - "The store's clock is enough for retention." A store that was briefly behind would expire those versions at once. The
   writer's timestamp must now agree.
-- Listing 32 leases at a time was too slow for 3,000 writers with 30 s leases (75 closures/s): passes took over 17 s. It is 256 now.
+- Listing 32 leases at a time was too slow for 3,000 writers with 30 s leases (75 closures/s): passes took over 17 s. Raising it
+  to 256 changed nothing, because the S3 client ran listings and deletions on the same 32 threads.
+
+## Keeping up
+
+With 3,000 writers, cleanup deleted only 0.2 to 0.6 of the overdue files, and 0.75 on `kobalt.json`, where one pass took 46 s.
+Four changes went in together, so their separate gains are estimates from the request counts:
+
+| Change | Expected gain |
+|---|---|
+| Listings get 256 threads of their own in the S3 client | 75 leases a second at 0.6 s each needed 45 threads, and had 32 |
+| A lease of plain appends skips the listing of its metadata prefix | half of all LIST requests |
+| A listing of several pages is split into 16 key ranges | a 50,000-file merge's lease takes 5 rounds instead of 50 |
+| Removed files are deleted beside the lease sweep, not after it | deletions no longer wait for the slowest listing |
+
+Afterwards, on 8-core machines, the ratio was 1.0 on `failover.json` (3,000 writers) and on `transactions.json`, whose passes fell
+from 26 s to 4 s.
