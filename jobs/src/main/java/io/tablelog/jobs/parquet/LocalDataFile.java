@@ -35,15 +35,20 @@ final class LocalDataFile<T> {
       throws IOException {
     this.partition = partition;
     this.file = Files.createTempFile(directory, "tablelog-", ".parquet");
-    this.writer =
-        new Builder<>(file, writeSupport)
-            .withConf(new PlainParquetConfiguration())
-            .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
-            .withCodecFactory(new ZstdCodec())
-            .withCompressionCodec(CompressionCodecName.ZSTD)
-            .withRowGroupSize(ROW_GROUP_BYTES)
-            .withStatisticsTruncateLength(STATISTICS_LENGTH)
-            .build();
+    try {
+      this.writer =
+          new Builder<>(file, writeSupport)
+              .withConf(new PlainParquetConfiguration())
+              .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
+              .withCodecFactory(new ZstdCodec())
+              .withCompressionCodec(CompressionCodecName.ZSTD)
+              .withRowGroupSize(ROW_GROUP_BYTES)
+              .withStatisticsTruncateLength(STATISTICS_LENGTH)
+              .build();
+    } catch (IOException | RuntimeException | Error e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
   }
 
   Partition getPartition() {
