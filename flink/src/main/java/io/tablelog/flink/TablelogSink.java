@@ -32,7 +32,7 @@ public final class TablelogSink
     implements Sink<Row>,
         SupportsCommitter<PendingBatch>,
         SupportsPreCommitTopology<DataFile, PendingBatch> {
-  /** How long a job may be down before the files of its last checkpoint can be deleted. */
+  /** How long after its last renewal a lease keeps the files of a job that is down. */
   public static final Duration DEFAULT_LEASE_TIMEOUT = Duration.ofDays(7);
 
   private static final long serialVersionUID = 1;
@@ -132,7 +132,7 @@ public final class TablelogSink
       return this;
     }
 
-    /** Sets the longest downtime that the job survives. */
+    /** Sets the timeout of the writers' leases. The job survives a downtime of two thirds of it. */
     public Builder setLeaseTimeout(Duration timeout) {
       checkArgument(
           timeout.compareTo(Duration.ZERO) > 0, "leaseTimeout=%s must be positive", timeout);
