@@ -42,6 +42,7 @@ public final class HeadProbe {
   private boolean everConfirmed;
   private long confirmedNanos;
   private long lastFoundSequence;
+  private long lastFoundNanos;
   private boolean changeSeen;
   private long lastChangeNanos;
 
@@ -184,11 +185,16 @@ public final class HeadProbe {
 
   private void recordHead(long startNanos) {
     long sequence = follower.getState().getSequence();
-    if (everConfirmed && sequence != lastFoundSequence) {
+    // A few objects after a long pause indicate a slow table, which a wide window would only cost.
+    long objectCount = sequence - lastFoundSequence;
+    if (everConfirmed
+        && objectCount > 0
+        && (startNanos - lastFoundNanos) / objectCount <= CHANGING_PERIOD.toNanos()) {
       lastChangeNanos = startNanos;
       changeSeen = true;
     }
     lastFoundSequence = sequence;
+    lastFoundNanos = startNanos;
     recordConfirmation(startNanos);
   }
 }
