@@ -7,14 +7,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Creates empty data files, combining concurrent requests into bulk calls. */
 final class DataFileCreator {
   private static final int MAX_KEYS_PER_CALL = 20_000;
   private static final long CALL_INTERVAL_MS = 10;
-  private static final long RETRY_DELAY_MS = 1000;
-  private static final int MAX_ATTEMPTS = 60;
   private static final int MAX_ATTEMPT_COUNT = 60;
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -59,27 +58,19 @@ final class DataFileCreator {
   }
 
   /** Retries as an upload does, so that a short outage does not restart a whole merge. */
-  /** Retries, as a job retries an upload: a merge does not start over when a node restarts. */
   private void createCombined(List<String> keys, List<Request> combined) {
-    try {
-      for (int attempt = 1; !tryCreate(keys, attempt); attempt++) {
-        Thread.sleep(RETRY_DELAY_MS);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        createObjects.accept(keys);
+        combined.forEach(request -> request.created().complete(null));
+        return;
+      } catch (RuntimeException failure) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          combined.forEach(request -> request.created().completeExceptionally(failure));
+          return;
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
-      combined.forEach(request -> request.created().complete(null));
-    } catch (RuntimeException | InterruptedException failure) {
-      combined.forEach(request -> request.created().completeExceptionally(failure));
-    }
-  }
-
-  private boolean tryCreate(List<String> keys, int attempt) {
-    try {
-      createObjects.accept(keys);
-      return true;
-    } catch (RuntimeException failure) {
-      if (attempt == MAX_ATTEMPTS) {
-        throw failure;
-      }
-      return false;
     }
   }
 }
