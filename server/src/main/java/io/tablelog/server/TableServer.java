@@ -18,6 +18,7 @@ import io.tablelog.server.maintenance.IndexPreloader;
 import io.tablelog.server.maintenance.PeriodicTask;
 import io.tablelog.server.maintenance.Standby;
 import io.tablelog.server.metrics.ServerMetrics;
+import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
 import io.tablelog.server.rpc.RpcListener;
 import io.tablelog.server.status.StatusEndpoint;
@@ -104,10 +105,12 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(() -> http.close(DRAIN_TIMEOUT));
     closeSteps.push(() -> rpc.close(DRAIN_TIMEOUT));
 
-    Standby standby = new Standby(pool, scheduler, address, connectPeers());
+    Map<String, GrpcConnection> peers = connectPeers();
+    Standby standby = new Standby(pool, scheduler, address, peers);
     closeSteps.push(standby::close);
     http.addEndpoint("/", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
-    IcebergEndpoint iceberg = new IcebergEndpoint(pool, gate, scheduler);
+    IcebergEndpoint iceberg =
+        new IcebergEndpoint(pool, new RecordCommitter(pool, peers), gate, scheduler);
     closeSteps.addLast(iceberg::close);
     http.addEndpoint(IcebergEndpoint.PATH + "/", iceberg);
     rpc.startServing(gate, standby::followTable);

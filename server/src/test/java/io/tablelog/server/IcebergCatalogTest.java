@@ -16,11 +16,17 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableScan;
@@ -28,6 +34,8 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
@@ -44,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads tables with Iceberg's own REST client. */
 final class IcebergCatalogTest extends ServerFixture {
   private static final TableIdentifier IDENTIFIER = TableIdentifier.of("default", TABLE);
+  private static final String TABLE_PATH = "/iceberg/v1/namespaces/default/tables/" + TABLE;
 
   private TableServer server;
   private Catalog catalog;
@@ -64,8 +73,9 @@ final class IcebergCatalogTest extends ServerFixture {
     Random random = new Random(1);
     for (int step = 0; step < 60; step++) {
       String tag = "t" + random.nextInt(5);
-      switch (step == 30 ? -1 : random.nextInt(6)) {
+      switch (step == 30 ? -1 : step == 45 ? -2 : random.nextInt(6)) {
         case -1 -> table.alter(SchemaChange.renameColumn("id", "key"));
+        case -2 -> table.alter(SchemaChange.renameColumn("tag", "label"));
         case 0 -> appendFiles(tag, 2_500);
         case 1 -> replacePartition(tag);
         case 2 -> table.restore(Math.max(1, table.getSnapshot().getVersion() - 3));
@@ -89,6 +99,67 @@ final class IcebergCatalogTest extends ServerFixture {
     assertThat(planLocations(loaded.newScan().filter(Expressions.equal("tag", "b")))).hasSize(3);
     assertThat(planLocations(loaded.newScan().filter(Expressions.in("id", 7L, 40_001L))))
         .hasSize(2);
+  }
+
+  @Test
+  void aRestartedServerServesTheHeadAndKeepsEarlierExports() throws IOException {
+    appendFiles("a", 3);
+    org.apache.iceberg.Table before = openReader(server, "client").loadTable(IDENTIFIER);
+    List<String> expectedLocations = listLocations();
+    server.close();
+    table = closeLater(configureClient().setDirectFallback(true).build()).loadTable(TABLE);
+    replacePartition("a");
+    table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+    org.apache.iceberg.Table after =
+        openReader(startServer(configureServer()), "client").loadTable(IDENTIFIER);
+
+    assertThat(after.uuid()).isEqualTo(before.uuid());
+    assertThat(after.currentSnapshot().snapshotId()).isEqualTo(table.getSnapshot().getVersion());
+    assertThat(planLocations(after.newScan())).isEqualTo(listLocations());
+    assertThat(planLocations(before.newScan())).isEqualTo(expectedLocations);
+  }
+
+  @Test
+  void answersABurstOfLoads() {
+    appendFiles("a", 30_000);
+    HttpClient client = HttpClient.newHttpClient();
+    HttpRequest load = HttpRequest.newBuilder(server.getHttpUri().resolve(TABLE_PATH)).build();
+    List<CompletableFuture<HttpResponse<Void>>> responses =
+        Stream.generate(() -> client.sendAsync(load, HttpResponse.BodyHandlers.discarding()))
+            .limit(1_000)
+            .toList();
+
+    assertThat(responses).extracting(response -> response.join().statusCode()).containsOnly(200);
+  }
+
+  @Test
+  void boundsTheResponsesOfAPlanWithALongFilter() {
+    appendFiles("a", 300);
+    Expression filter = Expressions.in("id", LongStream.range(0, 10_000).boxed().toList());
+    String firstPage =
+        postJson("/plan", "{\"filter\": %s}".formatted(ExpressionParser.toJson(filter))).body();
+    org.apache.iceberg.Table loaded = openReader(server, "server").loadTable(IDENTIFIER);
+
+    assertThat(firstPage.length()).isLessThan(5 << 20);
+    assertThat(planLocations(loaded.newScan().filter(filter))).isEqualTo(listLocations());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/plan ",
+        "/plan {",
+        "/plan []",
+        "/plan {\"filter\": 7}",
+        "/plan {\"snapshot-id\": \"x\"}",
+        "/plan {\"start-snapshot-id\": 1}",
+        "/tasks {}",
+        "/tasks {\"plan-task\": \"x\"}"
+      })
+  void refusesAMalformedPlanRequest(String call) {
+    String[] actionAndBody = call.split(" ", 2);
+
+    assertThat(postJson(actionAndBody[0], actionAndBody[1]).statusCode()).isEqualTo(400);
   }
 
   @Test
@@ -139,6 +210,13 @@ final class IcebergCatalogTest extends ServerFixture {
     assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
   }
 
+  private HttpResponse<String> postJson(String action, String body) {
+    return sendRequest(
+        HttpClient.newHttpClient(),
+        HttpRequest.newBuilder(server.getHttpUri().resolve(TABLE_PATH + action))
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
   private void appendFiles(String tag, int fileCount) {
     try (Append append = table.beginAppend()) {
       addFiles(append, tag, fileCount);
@@ -148,7 +226,8 @@ final class IcebergCatalogTest extends ServerFixture {
 
   private void replacePartition(String tag) {
     try (Transaction transaction = table.beginTransaction()) {
-      transaction.removeFiles(transaction.scanFiles(Predicates.equal("tag", tag)));
+      String column = transaction.getSnapshot().getDefinition().getPartitionFields().get(0).name();
+      transaction.removeFiles(transaction.scanFiles(Predicates.equal(column, tag)));
       addFiles(transaction, tag, 1);
       transaction.commitWithoutBatchId();
     }

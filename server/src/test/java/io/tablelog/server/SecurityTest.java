@@ -137,6 +137,32 @@ class SecurityTest extends ServerFixture {
   }
 
   @Test
+  void enforcesRightsOnTheIcebergCatalog() {
+    String tables = "/iceberg/v1/namespaces/default/tables";
+    String dashboard = "Bearer dashboard-secret";
+    for (String path : List.of("/iceberg/v1/config", tables, tables + "/" + TABLE)) {
+      assertThat(fetchAs(path, "Bearer wrong-secret").statusCode()).isEqualTo(401);
+      assertThat(fetchAs(path, dashboard).statusCode()).isEqualTo(200);
+    }
+    assertThat(fetchAs(tables, dashboard).body()).contains(TABLE).doesNotContain("salaries");
+    assertThat(fetchAs(tables + "/salaries", "Bearer admin-secret").statusCode()).isEqualTo(200);
+    for (String call :
+        List.of(
+            "GET /salaries",
+            "HEAD /salaries",
+            "POST /salaries/plan",
+            "POST /salaries/tasks",
+            "GET /missing")) {
+      String[] methodAndPath = call.split(" ");
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(server.getHttpUri().resolve(tables + methodAndPath[1]))
+              .method(methodAndPath[0], HttpRequest.BodyPublishers.noBody())
+              .header("Authorization", dashboard);
+      assertThat(sendRequest(httpClient, request).statusCode()).as(call).isEqualTo(403);
+    }
+  }
+
+  @Test
   void revokesATokenWithoutARestart() throws Exception {
     Table table = openAs("dashboard").loadTable(TABLE);
     writeTokens(formatGrant("admin", "*", "admin"));

@@ -3,6 +3,7 @@ package io.tablelog.server.http;
 import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -13,14 +14,19 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.server.access.AccessPolicy;
 import io.tablelog.server.access.Caller;
 import io.tablelog.server.access.TlsFiles;
+import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -37,29 +43,30 @@ public final class HttpListener {
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
   private static final int MAX_BODY_BYTE_COUNT = 1 << 20;
   private static final int MAX_THREAD_COUNT = 256;
-  private static final int BACKLOG = 1024;
+  private static final int MAX_QUEUED_REQUEST_COUNT = 10_000;
+  private static final int BACKLOG = 4096;
 
-  /** Below the thread count, so that one busy endpoint leaves threads for the health checks. */
-  private static final int MAX_REQUESTS_PER_ENDPOINT = 64;
+  /** Each endpoint has its own threads, so that a busy one does not delay the health checks. */
+  private static final int THREADS_PER_ENDPOINT = 64;
+
+  private static final int MAX_REQUESTS_PER_ENDPOINT = 4096;
 
   static {
     // The JDK's server has no other way to set these. A stalled client must not keep its thread.
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "30");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "900");
     System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
+    // Beyond this count, the JDK closes connections unannounced, while clients reuse them.
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxIdleConnections", "10000");
   }
 
   private final HttpServer server;
   private final Supplier<AccessPolicy> policy;
   private final BooleanSupplier isReady;
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          0,
-          MAX_THREAD_COUNT,
-          1,
-          TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
-          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-http-%d").build());
+  private final ExecutorService threads = createThreads(MAX_THREAD_COUNT);
+  private final List<Mount> mounts = new CopyOnWriteArrayList<>();
+
+  private record Mount(HttpEndpoint endpoint, ExecutorService threads, Semaphore permits) {}
 
   /** Binds {@code address}, and serves {@code /healthz} and {@code /readyz}. */
   public HttpListener(
@@ -98,58 +105,93 @@ public final class HttpListener {
 
   /** Mounts {@code endpoint} on the paths that start with {@code pathPrefix}; the longest wins. */
   public void addEndpoint(String pathPrefix, HttpEndpoint endpoint) {
-    Semaphore permits = new Semaphore(MAX_REQUESTS_PER_ENDPOINT);
-    server.createContext(
-        pathPrefix, exchange -> sendResponse(exchange, admitRequest(exchange, endpoint, permits)));
+    Mount mount =
+        new Mount(
+            endpoint,
+            createThreads(THREADS_PER_ENDPOINT),
+            new Semaphore(MAX_REQUESTS_PER_ENDPOINT));
+    mounts.add(mount);
+    server.createContext(pathPrefix, exchange -> admitRequest(exchange, mount));
   }
 
   /** Gives the pending requests until {@code timeout} to finish, and closes all connections. */
   public void close(Duration timeout) {
-    threads.shutdown();
-    try {
-      threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (Mount mount : mounts) {
+      boolean unused =
+          Uninterruptibles.tryAcquireUninterruptibly(
+              mount.permits(),
+              MAX_REQUESTS_PER_ENDPOINT,
+              Duration.ofNanos(deadlineNanos - System.nanoTime()));
     }
     server.stop(0);
     threads.shutdownNow();
+    mounts.forEach(mount -> mount.threads().shutdownNow());
   }
 
-  private HttpResponse admitRequest(
-      HttpExchange exchange, HttpEndpoint endpoint, Semaphore permits) {
-    if (isForeignHost(exchange)) {
-      return HttpResponse.ofError(
-          403,
-          "ForbiddenException",
-          "A server without tokens on loopback answers only to localhost or its IP address");
-    }
+  private static ExecutorService createThreads(int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-http-%d").build());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private void admitRequest(HttpExchange exchange, Mount mount) {
     Optional<Caller> caller =
         policy
             .get()
             .authenticate(parseToken(exchange.getRequestHeaders().getFirst("Authorization")));
-    if (caller.isEmpty()) {
+    if (isForeignHost(exchange)) {
+      sendResponse(
+          exchange,
+          HttpResponse.ofError(
+              403,
+              "ForbiddenException",
+              "A server without tokens on loopback answers only to localhost or its IP address"));
+    } else if (caller.isEmpty()) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Tablelog\"");
-      return HttpResponse.ofError(401, "NotAuthorizedException", "The token is missing or unknown");
+      sendResponse(
+          exchange,
+          HttpResponse.ofError(401, "NotAuthorizedException", "The token is missing or unknown"));
+    } else if (!isReady.getAsBoolean() || !mount.permits().tryAcquire()) {
+      sendResponse(
+          exchange,
+          HttpResponse.ofError(
+              503,
+              "ServiceUnavailableException",
+              "The server is starting, draining or overloaded"));
+    } else {
+      var unused =
+          CompletableFuture.completedFuture(caller.get())
+              .thenComposeAsync(
+                  known -> callEndpoint(exchange, mount.endpoint(), known), mount.threads())
+              .exceptionally(failure -> describeFailure(Futures.unwrap(failure)))
+              .thenAcceptAsync(response -> sendResponse(exchange, response), mount.threads())
+              .whenComplete((result, failure) -> mount.permits().release());
     }
-    if (!isReady.getAsBoolean() || !permits.tryAcquire()) {
-      exchange.getResponseHeaders().set("Retry-After", "1");
-      return HttpResponse.ofError(
-          503, "ServiceUnavailableException", "The server is starting, draining or overloaded");
-    }
+  }
+
+  /** Reads the body only now, so that a queued request holds no memory for it. */
+  private static CompletableFuture<HttpResponse> callEndpoint(
+      HttpExchange exchange, HttpEndpoint endpoint, Caller caller) {
     try {
       byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTE_COUNT + 1);
       return body.length > MAX_BODY_BYTE_COUNT
-          ? HttpResponse.ofError(
-              413,
-              "BadRequestException",
-              "The request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
+          ? CompletableFuture.completedFuture(
+              HttpResponse.ofError(
+                  413,
+                  "BadRequestException",
+                  "The request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT)))
           : endpoint.handleRequest(
-              new HttpRequest(
-                  exchange.getRequestMethod(), exchange.getRequestURI(), body, caller.get()));
-    } catch (IOException | RuntimeException failure) {
-      return describeFailure(Futures.unwrap(failure));
-    } finally {
-      permits.release();
+              new HttpRequest(exchange.getRequestMethod(), exchange.getRequestURI(), body, caller));
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
     }
   }
 
@@ -184,13 +226,7 @@ public final class HttpListener {
 
   private static HttpResponse describeFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
-    ServiceException.Code code =
-        failure instanceof ServiceException known
-            ? known.getCode()
-            : failure instanceof IllegalArgumentException
-                ? ServiceException.Code.INVALID_REQUEST
-                : ServiceException.Code.INTERNAL;
-    return switch (code) {
+    return switch (classifyFailure(failure)) {
       case INVALID_REQUEST -> HttpResponse.ofError(400, "BadRequestException", message);
       case PERMISSION_DENIED -> HttpResponse.ofError(403, "ForbiddenException", message);
       case VERSION_UNAVAILABLE -> HttpResponse.ofError(404, "NotFoundException", message);
@@ -204,19 +240,34 @@ public final class HttpListener {
     };
   }
 
-  private static void sendResponse(HttpExchange exchange, HttpResponse response)
-      throws IOException {
+  private static ServiceException.Code classifyFailure(Throwable failure) {
+    if (failure instanceof ServiceException known) {
+      return known.getCode();
+    } else if (failure instanceof StorageException storage && storage.isRetryable()) {
+      return ServiceException.Code.STORAGE_UNAVAILABLE;
+    }
+    return failure instanceof IllegalArgumentException
+        ? ServiceException.Code.INVALID_REQUEST
+        : ServiceException.Code.INTERNAL;
+  }
+
+  private static void sendResponse(HttpExchange exchange, HttpResponse response) {
     try (exchange) {
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", response.contentType());
       headers.set("Cache-Control", "no-store");
       headers.set("X-Content-Type-Options", "nosniff");
       headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+      if (response.status() == 503) {
+        headers.set("Retry-After", "1");
+      }
       boolean hasBody = response.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
       exchange.sendResponseHeaders(response.status(), hasBody ? response.body().length : -1);
       if (hasBody) {
         exchange.getResponseBody().write(response.body());
       }
+    } catch (IOException disconnected) {
+      LOG.debug("An HTTP response was not delivered", disconnected);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.ChangesRequest;
@@ -22,12 +24,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 
 /** Writes one export, from the file index or from an earlier export and the log. Blocks. */
 final class ExportBuilder {
@@ -37,25 +43,33 @@ final class ExportBuilder {
   private static final int MAX_MANIFEST_FILE_COUNT = 16_000;
   private static final int MAX_PENDING_MANIFEST_COUNT = 16;
 
+  /** An incremental export holds the changed files in memory, and a full export does not. */
+  private static final int MAX_CHANGED_FILE_COUNT = 500_000;
+
+  /** Replaying a commit, which may need a GET, costs about as much as exporting this many files. */
+  private static final int FILE_COUNT_PER_REPLAYED_COMMIT = 200;
+
+  private static final int ALWAYS_REPLAYED_COMMIT_COUNT = 2_000;
+
   private final TableEngine engine;
   private final ReadResponse version;
   private final IcebergLayout layout;
-  private final long leaseId;
+  private final ExportLease lease;
   private final ExportFiles files;
   private final Executor encoders;
   private final List<Manifest> fullManifests = new ArrayList<>();
   private final Queue<CompletableFuture<Manifest>> pendingManifests = new ArrayDeque<>();
 
   /** {@code version} must include its definition, and the lease must pin it. */
-  ExportBuilder(TableEngine engine, ReadResponse version, long leaseId, Executor encoders) {
+  ExportBuilder(TableEngine engine, ReadResponse version, ExportLease lease, Executor encoders) {
     this.engine = engine;
     this.version = version;
     this.layout =
         new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
-    this.leaseId = leaseId;
+    this.lease = lease;
     this.files =
         new ExportFiles(
-            engine.getStore(), new Upload(leaseId, 1), engine.getParts().getScheduler());
+            engine.getStore(), new Upload(lease.getId(), 1), engine.getParts().getScheduler());
     this.encoders = encoders;
   }
 
@@ -74,11 +88,26 @@ final class ExportBuilder {
     return finish(List.of());
   }
 
-  /** Reuses the manifests of {@code previous}, which has the same lease, that lost no file. */
+  /**
+   * Reuses the manifests of {@code previous}, which has the same lease, that lost no file, unless a
+   * full export is necessary or cheaper.
+   */
   Export exportChanges(Export previous) {
+    long commitCount = version.getVersion() - previous.version().getVersion();
+    if (!layout.canReuseManifestsOf(previous.layout())
+        || commitCount
+            > ALWAYS_REPLAYED_COMMIT_COUNT
+                + version.getFileCount() / FILE_COUNT_PER_REPLAYED_COMMIT) {
+      return exportAll();
+    }
     Set<DataFile> added = new TreeSet<>(previous.recentFiles());
     Set<String> removedLocations = new HashSet<>();
-    collectChanges(previous.version().getVersion(), added, removedLocations);
+    return collectChanges(previous.version().getVersion(), added, removedLocations)
+        ? applyChanges(previous, added, removedLocations)
+        : exportAll();
+  }
+
+  private Export applyChanges(Export previous, Set<DataFile> added, Set<String> removedLocations) {
     long[] removedHashes = Manifest.hashLocations(removedLocations);
     for (Manifest manifest : previous.fullManifests()) {
       if (manifest.mayContainAny(removedHashes)) {
@@ -97,7 +126,8 @@ final class ExportBuilder {
     return finish(List.of());
   }
 
-  private void collectChanges(
+  /** Returns false if too many files changed. */
+  private boolean collectChanges(
       long afterVersion, Set<DataFile> added, Set<String> removedLocations) {
     ChangesRequest.Builder request =
         ChangesRequest.newBuilder()
@@ -106,15 +136,21 @@ final class ExportBuilder {
     while (request.getAfterVersion() < request.getThroughVersion()) {
       ChangesResponse page = engine.readChanges(request.build()).join();
       for (TimestampedEntry entry : page.getEntriesList()) {
-        for (DataFile removed : loadFiles(entry.getEntry().getData().getRemoved())) {
+        DataChange change = entry.getEntry().getData();
+        long changedCount = change.getAdded().getFileCount() + change.getRemoved().getFileCount();
+        if (changedCount + added.size() + removedLocations.size() > MAX_CHANGED_FILE_COUNT) {
+          return false;
+        }
+        for (DataFile removed : loadFiles(change.getRemoved())) {
           if (!added.remove(removed)) {
             removedLocations.add(layout.getLocation(removed));
           }
         }
-        Iterables.addAll(added, loadFiles(entry.getEntry().getData().getAdded()));
+        Iterables.addAll(added, loadFiles(change.getAdded()));
       }
       request.setAfterVersion(page.getThroughVersion());
     }
+    return true;
   }
 
   private Iterable<DataFile> loadFiles(FileSet set) {
@@ -142,16 +178,13 @@ final class ExportBuilder {
         version.getVersion(),
         fileCount,
         version.getFileCount());
-    Export export =
-        new Export(
-            version,
-            layout,
-            leaseId,
-            List.copyOf(fullManifests),
-            recentFiles,
-            SnapshotWriter.write(
-                version, engine.getStore().getLocation(""), layout, manifests, files));
+    TableMetadata metadata =
+        SnapshotWriter.write(version, engine.getStore().getLocation(""), layout, manifests, files);
+    String response =
+        LoadTableResponseParser.toJson(
+            LoadTableResponse.builder().withTableMetadata(metadata).build());
     files.awaitWrites();
-    return export;
+    return new Export(
+        version, layout, lease, List.copyOf(fullManifests), recentFiles, response.getBytes(UTF_8));
   }
 }

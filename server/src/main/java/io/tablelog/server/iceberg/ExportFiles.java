@@ -5,9 +5,10 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileIO;
@@ -20,11 +21,14 @@ import org.apache.iceberg.io.OutputFile;
  */
 @SuppressWarnings("serial") // Iceberg's interface is serializable, but this instance stays local.
 final class ExportFiles implements FileIO {
+  private static final int MAX_PENDING_WRITE_COUNT = 16;
+
+  private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_COUNT);
   private final ObjectStore store;
   private final Upload upload;
   private final Scheduler scheduler;
-  private final List<InMemoryOutputFile> createdByIceberg = new ArrayList<>();
-  private final List<CompletableFuture<Void>> writes = new ArrayList<>();
+  private final List<InMemoryOutputFile> createdByIceberg = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Void>> writes = new CopyOnWriteArrayList<>();
 
   ExportFiles(ObjectStore tableStore, Upload upload, Scheduler scheduler) {
     this.store = tableStore;
@@ -36,30 +40,25 @@ final class ExportFiles implements FileIO {
     return store.getLocation(upload.createMetadataKey(scheduler.createUniqueId() + suffix));
   }
 
-  /** Starts a write, which {@link #awaitWrites} completes. */
-  synchronized void write(String location, byte[] bytes) {
-    writes.add(store.put(getKey(location), bytes));
+  /** Starts a write, which {@link #awaitWrites} completes. Blocks while too many are pending. */
+  void write(String location, byte[] bytes) {
+    writePermits.acquireUninterruptibly();
+    writes.add(
+        Futures.call(() -> store.put(getKey(location), bytes))
+            .whenComplete((result, failure) -> writePermits.release()));
   }
 
   /** Also writes the files that Iceberg created through {@link #newOutputFile}. */
   void awaitWrites() {
-    List<CompletableFuture<Void>> started;
-    synchronized (this) {
-      createdByIceberg.forEach(file -> write(file.location(), file.toByteArray()));
-      createdByIceberg.clear();
-      started = List.copyOf(writes);
-      writes.clear();
-    }
-    Futures.collect(started).join();
+    createdByIceberg.forEach(file -> write(file.location(), file.toByteArray()));
+    Futures.collect(List.copyOf(writes)).join();
   }
 
   @Override
   public InputFile newInputFile(String location) {
-    synchronized (this) {
-      for (InMemoryOutputFile file : createdByIceberg) {
-        if (file.location().equals(location)) {
-          return file.toInputFile();
-        }
+    for (InMemoryOutputFile file : createdByIceberg) {
+      if (file.location().equals(location)) {
+        return file.toInputFile();
       }
     }
     String key = getKey(location);
@@ -69,7 +68,7 @@ final class ExportFiles implements FileIO {
   }
 
   @Override
-  public synchronized OutputFile newOutputFile(String location) {
+  public OutputFile newOutputFile(String location) {
     InMemoryOutputFile file = new InMemoryOutputFile(location);
     createdByIceberg.add(file);
     return file;

@@ -1,13 +1,11 @@
 package io.tablelog.server.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -17,20 +15,15 @@ import io.tablelog.server.access.Right;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
+import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
-import org.apache.iceberg.rest.responses.LoadTableResponseParser;
-import org.apache.iceberg.util.JsonUtil;
 
 /** Routes the requests of the Iceberg REST protocol. All tables are in the namespace "default". */
 public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
@@ -63,56 +56,77 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   private final RequestGate gate;
   private final LoadingCache<String, TableExporter> exporters;
 
-  /** A quarter of the processors, so that a full export does not delay commits. */
-  private final ExecutorService encoders =
-      createThreads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+  private final ExportThreads threads = ExportThreads.create();
+  private final ScanPlanner planner = new ScanPlanner();
 
-  private final ExecutorService replacements = createThreads(1);
-
-  public IcebergEndpoint(EnginePool pool, RequestGate gate, Scheduler scheduler) {
+  public IcebergEndpoint(
+      EnginePool pool, RecordCommitter committer, RequestGate gate, Scheduler scheduler) {
     this.pool = pool;
     this.gate = gate;
     this.exporters =
         CacheBuilder.newBuilder()
-            .expireAfterAccess(TableExporter.LEASE_TIMEOUT)
+            .expireAfterAccess(ExportLease.TIMEOUT)
             .maximumSize(10_000)
             .build(
                 CacheLoader.from(
-                    table -> new TableExporter(pool, table, scheduler, encoders, replacements)));
+                    table -> new TableExporter(pool, committer, table, scheduler, threads)));
   }
 
   @Override
-  public HttpResponse handleRequest(HttpRequest request) throws IOException {
-    try {
-      return route(request, request.uri().getPath().substring(PATH.length()));
-    } catch (NoSuchTableException missing) {
-      return HttpResponse.ofError(
-          404, "NoSuchTableException", String.valueOf(missing.getMessage()));
-    } catch (JsonProcessingException malformed) {
-      throw new IllegalArgumentException(
-          "The request is not valid JSON: " + malformed.getOriginalMessage(), malformed);
-    }
+  public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+    return Futures.recover(
+        Futures.call(() -> routeRequest(request)),
+        NoSuchTableException.class,
+        missing ->
+            completedFuture(
+                HttpResponse.ofError(
+                    404, "NoSuchTableException", String.valueOf(missing.getMessage()))));
   }
 
   @Override
   public void close() {
-    replacements.shutdownNow();
-    encoders.shutdownNow();
+    threads.close();
   }
 
-  private HttpResponse route(HttpRequest request, String path) throws IOException {
-    boolean reads = request.method().equals("GET") || request.method().equals("HEAD");
+  private CompletableFuture<HttpResponse> routeRequest(HttpRequest request) {
+    String path = request.uri().getPath().substring(PATH.length());
     Matcher match = NAMESPACE_PATH.matcher(path);
+    if (match.matches() && !match.group("namespace").equals(NAMESPACE)) {
+      return completedFuture(
+          HttpResponse.ofError(
+              404, "NoSuchNamespaceException", "The only namespace is " + NAMESPACE));
+    } else if (!match.matches() || match.group("table") == null) {
+      return completedFuture(serveCatalog(request, path, match));
+    }
+    String table = match.group("table");
+    if (!TableNames.isValid(table)) {
+      throw new NoSuchTableException("No table can have this name");
+    }
+    gate.checkAdmission(request.caller(), table, Right.READ);
+    String action = request.method() + Strings.nullToEmpty(match.group("action"));
+    return action.equals("GET")
+        ? loadTable(table)
+        : completedFuture(serveTable(request, table, action));
+  }
+
+  /**
+   * Confirms the head first, so the export includes every commit acknowledged before the request. A
+   * client therefore never sees an older version after a newer one, whichever servers it asks.
+   */
+  private CompletableFuture<HttpResponse> loadTable(String table) {
+    return pool.getEngine(table)
+        .confirmHead()
+        .thenCompose(
+            head -> {
+              TableExporter.requireTable(table, head.getHeader().hasDefinition());
+              return exporters.getUnchecked(table).exportHead(head);
+            })
+        .thenApply(export -> wrapJson(export.loadResponse()));
+  }
+
+  private HttpResponse serveCatalog(HttpRequest request, String path, Matcher match) {
     boolean matches = match.matches();
-    if (matches && !match.group("namespace").equals(NAMESPACE)) {
-      return HttpResponse.ofError(
-          404, "NoSuchNamespaceException", "The only namespace is " + NAMESPACE);
-    } else if (matches && match.group("table") != null) {
-      return serveTable(
-          request,
-          match.group("table"),
-          match.group("action") == null ? "" : match.group("action"));
-    } else if (!reads) {
+    if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
       return refuseWrite();
     } else if (matches && match.group("tables") != null) {
       return HttpResponse.ofJson(200, Map.of("identifiers", listTables(request.caller())));
@@ -132,29 +146,14 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
     return HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
   }
 
-  private HttpResponse serveTable(HttpRequest request, String table, String action)
-      throws IOException {
-    if (!TableNames.isValid(table)) {
-      throw new NoSuchTableException("No table can have this name");
-    }
-    gate.checkAdmission(request.caller(), table, Right.READ);
-    return switch (request.method() + action) {
-      case "GET" ->
-          wrapJson(
-              LoadTableResponseParser.toJson(
-                  LoadTableResponse.builder()
-                      .withTableMetadata(exporters.getUnchecked(table).exportHead().metadata())
-                      .build()));
+  private HttpResponse serveTable(HttpRequest request, String table, String action) {
+    return switch (action) {
       case "HEAD" -> exists(table).join() ? NO_CONTENT : HttpResponse.ofText(404, "");
-      case "POST/plan" -> wrapJson(ScanPlanner.planScan(pool.getEngine(table), parseBody(request)));
-      case "POST/tasks" ->
-          wrapJson(ScanPlanner.fetchTasks(pool.getEngine(table), parseBody(request)));
+      case "POST/plan" -> wrapJson(planner.planScan(pool.getEngine(table), request.body()));
+      case "POST/tasks" -> wrapJson(planner.fetchTasks(pool.getEngine(table), request.body()));
       case "POST/metrics" -> NO_CONTENT;
       // A plan holds nothing that its cancellation could free.
-      default ->
-          action.startsWith("/plan/") && request.method().equals("DELETE")
-              ? NO_CONTENT
-              : refuseWrite();
+      default -> action.startsWith("DELETE/plan/") ? NO_CONTENT : refuseWrite();
     };
   }
 
@@ -186,17 +185,7 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
         "This catalog is read-only. Write with Tablelog's Java API, command line or connectors");
   }
 
-  private static JsonNode parseBody(HttpRequest request) throws IOException {
-    return JsonUtil.mapper().readTree(request.body());
-  }
-
-  private static HttpResponse wrapJson(String json) {
-    return new HttpResponse(200, "application/json", json.getBytes(UTF_8));
-  }
-
-  private static ExecutorService createThreads(int threadCount) {
-    return Executors.newFixedThreadPool(
-        threadCount,
-        new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-export-%d").build());
+  private static HttpResponse wrapJson(byte[] json) {
+    return new HttpResponse(200, "application/json", json);
   }
 }

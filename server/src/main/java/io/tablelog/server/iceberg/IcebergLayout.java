@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import io.tablelog.core.file.Partition;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
@@ -56,6 +58,18 @@ final class IcebergLayout {
     return spec;
   }
 
+  /** A manifest stores the partition columns' names, and bounds in their columns' encodings. */
+  boolean canReuseManifestsOf(IcebergLayout previous) {
+    return definition.getPartitionFields().equals(previous.definition.getPartitionFields())
+        && previous.schema.columns().stream()
+            .filter(column -> column.type().isPrimitiveType())
+            .allMatch(
+                column -> {
+                  Type type = schema.findType(column.fieldId());
+                  return type == null || type.equals(column.type());
+                });
+  }
+
   /** Returns how readers find the columns of imported files, which have no field ids. */
   NameMapping createNameMapping() {
     return NameMapping.of(mapFields(definition.getSchema().getFields()));
@@ -67,23 +81,27 @@ final class IcebergLayout {
     return path.startsWith(Upload.DATA_PREFIX) ? store.getLocation(path) : path;
   }
 
-  org.apache.iceberg.DataFile convertFile(DataFile file) {
-    DataFiles.Builder builder =
-        DataFiles.builder(spec)
-            .withPath(getLocation(file))
-            .withFormat(FileFormat.PARQUET)
-            .withFileSizeInBytes(file.getByteCount())
-            .withMetrics(convertStatistics(file));
-    List<Field> partitionFields = definition.getPartitionFields();
-    if (partitionFields.isEmpty()) {
-      return builder.build();
-    }
+  /** Returns a converter for one thread. It reuses its builders, which are expensive to create. */
+  Function<DataFile, org.apache.iceberg.DataFile> createFileConverter() {
+    DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
     PartitionData partition = new PartitionData(spec.partitionType());
-    for (int index = 0; index < partitionFields.size(); index++) {
-      Value value = file.getPartition().getValue(index);
-      partition.set(index, value == null ? null : convertValue(partitionFields.get(index), value));
-    }
-    return builder.withPartition(partition).build();
+    List<Field> partitionFields = definition.getPartitionFields();
+    return file -> {
+      if (!partitionFields.isEmpty()) {
+        Partition values = file.getPartition();
+        for (int index = 0; index < partitionFields.size(); index++) {
+          Value value = values.getValue(index);
+          partition.set(
+              index, value == null ? null : convertValue(partitionFields.get(index), value));
+        }
+        builder.withPartition(partition);
+      }
+      return builder
+          .withPath(getLocation(file))
+          .withFileSizeInBytes(file.getByteCount())
+          .withMetrics(convertStatistics(file))
+          .build();
+    };
   }
 
   private Metrics convertStatistics(DataFile file) {

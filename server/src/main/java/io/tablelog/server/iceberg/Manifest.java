@@ -10,6 +10,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
+import com.google.common.collect.Iterables;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.GenericManifestFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -24,8 +27,13 @@ import org.apache.iceberg.inmemory.InMemoryOutputFile;
  *     manifests that a removal may affect
  */
 record Manifest(ManifestFile file, long[] locationHashes) {
+  /** Iceberg's default, level 9, takes most of an export's time and saves 4% of the bytes. */
+  private static final Map<String, String> WRITER_PROPERTIES =
+      Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
+
   static Manifest write(Collection<DataFile> dataFiles, IcebergLayout layout, ExportFiles files) {
-    return writeEntries(dataFiles.stream().map(layout::convertFile).toList(), layout, files);
+    return writeEntries(
+        Iterables.transform(dataFiles, layout.createFileConverter()::apply), layout, files);
   }
 
   int getFileCount() {
@@ -39,37 +47,39 @@ record Manifest(ManifestFile file, long[] locationHashes) {
     return Arrays.stream(probes).anyMatch(hash -> Arrays.binarySearch(searched, hash) >= 0);
   }
 
-  /** Returns a manifest without {@code locations}, which is this one if it lists none of them. */
+  /** Writes a copy of this manifest without {@code locations}. */
   Manifest removeFiles(Set<String> locations, IcebergLayout layout, ExportFiles files) {
     ManifestFile readable = GenericManifestFile.copyOf(file).withSnapshotId(0L).build();
-    List<org.apache.iceberg.DataFile> kept = new ArrayList<>();
     try (ManifestReader<org.apache.iceberg.DataFile> reader =
         ManifestFiles.read(readable, files, Map.of(layout.getSpec().specId(), layout.getSpec()))) {
-      for (org.apache.iceberg.DataFile entry : reader) {
-        if (!locations.contains(entry.location())) {
-          kept.add(entry);
-        }
+      return writeEntries(
+          Iterables.filter(reader, entry -> !locations.contains(entry.location())), layout, files);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Holds one entry at a time: a list of them would survive collections and lengthen pauses. */
+  private static Manifest writeEntries(
+      Iterable<org.apache.iceberg.DataFile> entries, IcebergLayout layout, ExportFiles files) {
+    InMemoryOutputFile output = new InMemoryOutputFile(files.allocateLocation(".avro"));
+    ManifestWriter<org.apache.iceberg.DataFile> writer =
+        ManifestFiles.write(
+            SnapshotWriter.FORMAT_VERSION, layout.getSpec(), output, null, WRITER_PROPERTIES);
+    LongStream.Builder hashes = LongStream.builder();
+    try (writer) {
+      for (org.apache.iceberg.DataFile entry : entries) {
+        writer.add(entry);
+        hashes.add(Upload.hashKey(entry.location()));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return kept.size() == getFileCount() ? this : writeEntries(kept, layout, files);
-  }
-
-  private static Manifest writeEntries(
-      List<org.apache.iceberg.DataFile> entries, IcebergLayout layout, ExportFiles files) {
-    InMemoryOutputFile output = new InMemoryOutputFile(files.allocateLocation(".avro"));
-    ManifestWriter<org.apache.iceberg.DataFile> writer =
-        ManifestFiles.write(SnapshotWriter.FORMAT_VERSION, layout.getSpec(), output, null);
-    try (writer) {
-      entries.forEach(writer::add);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    Manifest manifest = new Manifest(writer.toManifestFile(), hashes.build().sorted().toArray());
+    if (manifest.getFileCount() > 0) {
+      files.write(output.location(), output.toByteArray());
     }
-    files.write(output.location(), output.toByteArray());
-    return new Manifest(
-        writer.toManifestFile(),
-        hashLocations(entries.stream().map(entry -> entry.location()).toList()));
+    return manifest;
   }
 
   static long[] hashLocations(Collection<String> locations) {

@@ -1,20 +1,16 @@
 package io.tablelog.server.iceberg;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.format.OpenLease;
-import io.tablelog.core.format.RenewLease;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.TableState;
+import io.tablelog.server.request.RecordCommitter;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -23,175 +19,149 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one table's newest export, and writes the next on demand. Thread-safe; methods block.
+ * Keeps one table's newest export, and writes the next on demand. Thread-safe.
  *
- * <p>Consecutive exports share a lease, which protects their objects and pins their versions. It is
- * renewed only while clients load the table. It is replaced periodically, by a full export in the
- * background, so that cleanup can reclaim superseded manifests and advance retention.
+ * <p>Consecutive exports share a lease, which is renewed only while clients load the table. It is
+ * replaced periodically, by a full export in the background, so that cleanup can reclaim superseded
+ * manifests and advance retention.
  */
 final class TableExporter {
-  /** A loaded snapshot stays readable for the timeout minus the renewal period. */
-  static final Duration LEASE_TIMEOUT = Duration.ofMinutes(70);
-
   private static final Logger LOG = LoggerFactory.getLogger(TableExporter.class);
-  private static final Duration RENEWAL_PERIOD = Duration.ofMinutes(10);
   private static final Duration REPLACEMENT_PERIOD = Duration.ofHours(1);
 
   private final EnginePool pool;
+  private final RecordCommitter committer;
   private final String table;
   private final Scheduler scheduler;
-  private final Executor encoders;
-  private final Executor replacements;
+  private final ExportThreads threads;
 
   private volatile @Nullable Export newest;
-  private volatile long renewedNanos;
+  private CompletableFuture<?> running = completedFuture(null);
+
+  // Only the running update uses these.
   private long replacedNanos;
   private @Nullable CompletableFuture<Export> replacement;
 
   TableExporter(
       EnginePool pool,
+      RecordCommitter committer,
       String table,
       Scheduler scheduler,
-      Executor encoders,
-      Executor replacements) {
+      ExportThreads threads) {
     this.pool = pool;
+    this.committer = committer;
     this.table = table;
     this.scheduler = scheduler;
-    this.encoders = encoders;
-    this.replacements = replacements;
+    this.threads = threads;
   }
 
-  /**
-   * Returns an export that includes every commit acknowledged before this call. So a client never
-   * sees an older version after a newer one, whichever servers it asks.
-   */
-  Export exportHead() {
-    TableState head = pool.getEngine(table).confirmHead().join();
-    requireTable(head.getHeader().hasDefinition());
-    Export export = newest;
-    return export != null && isCurrent(export, head) ? export : update(head);
-  }
-
-  private boolean isCurrent(Export export, TableState head) {
-    return export.version().getVersion() >= head.getVersion()
-        && !isClosed(export.leaseId(), head)
-        && !hasElapsed(renewedNanos, RENEWAL_PERIOD);
-  }
-
-  /** The callers that wait meanwhile share the next export. */
-  private synchronized Export update(TableState head) {
-    Export export = newest;
-    if (export != null && isCurrent(export, head)) {
-      return export;
-    }
-    if (replacement != null && replacement.isDone()) {
-      Export replaced = replacement.exceptionally(this::logFailure).join();
-      replacement = null;
-      if (replaced != null && (export == null || replaced.leaseId() > export.leaseId())) {
-        export = replaced;
-        renewedNanos = replacedNanos;
-      }
-    }
-    export =
-        export != null && keepLeaseOpen(export.leaseId(), head)
-            ? exportChanges(export, head)
-            : null;
-    if (export == null) {
-      newest = null;
-      replacedNanos = scheduler.getNanoTime();
-      renewedNanos = replacedNanos;
-      export = exportAll();
-    }
-    newest = export;
-    return export;
-  }
-
-  /** Returns null if the manifests of {@code previous} do not fit the newest version. */
-  private @Nullable Export exportChanges(Export previous, TableState head) {
-    TableEngine engine = pool.getEngine(table);
-    ReadResponse version =
-        readNewestVersion(engine, Math.max(head.getVersion(), previous.version().getVersion()));
-    if (version.getVersion() == previous.version().getVersion()) {
-      return previous;
-    }
-    // A manifest stores the names and types of the partition columns.
-    List<Field> partitionFields =
-        TableDefinition.fromProto(version.getDefinition()).getPartitionFields();
-    if (version.getIncarnation() != previous.version().getIncarnation()
-        || !partitionFields.equals(previous.layout().getDefinition().getPartitionFields())) {
-      return null;
-    }
-    if (replacement == null && hasElapsed(replacedNanos, REPLACEMENT_PERIOD)) {
-      replacedNanos = scheduler.getNanoTime();
-      replacement = CompletableFuture.supplyAsync(this::exportAll, replacements);
-    }
-    return new ExportBuilder(engine, version, previous.leaseId(), encoders).exportChanges(previous);
-  }
-
-  private Export exportAll() {
-    OpenLease.Builder open =
-        OpenLease.newBuilder()
-            .setOwner("iceberg export")
-            .setTimeoutMs(LEASE_TIMEOUT.toMillis())
-            .setPinsVersion(true);
-    CommitResponse opened = commitRecord(LogRecord.newBuilder().setOpenLease(open));
-    TableEngine engine = pool.getEngine(table);
-    ReadResponse version =
-        engine
-            .read(ReadRequest.newBuilder().setVersion(opened.getAccepted().getVersion()).build())
-            .join();
-    requireTable(version.getExists());
-    return new ExportBuilder(engine, version, opened.getAccepted().getLeaseId(), encoders)
-        .exportAll();
-  }
-
-  private boolean keepLeaseOpen(long leaseId, TableState head) {
-    if (isClosed(leaseId, head)) {
-      return false;
-    }
-    if (!hasElapsed(renewedNanos, RENEWAL_PERIOD)) {
-      return true;
-    }
-    long sentNanos = scheduler.getNanoTime();
-    boolean renewed =
-        commitRecord(
-                LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(leaseId)))
-            .hasAccepted();
-    if (renewed) {
-      renewedNanos = sentNanos;
-    }
-    return renewed;
-  }
-
-  private static boolean isClosed(long leaseId, TableState head) {
-    return leaseId <= head.getHeader().getLastLeaseId() && !head.getLeases().containsKey(leaseId);
-  }
-
-  private ReadResponse readNewestVersion(TableEngine engine, long minimumVersion) {
-    ReadResponse version =
-        engine
-            .read(
-                ReadRequest.newBuilder()
-                    .setMinimumVersion(minimumVersion)
-                    .setMaxStalenessMs(Long.MAX_VALUE)
-                    .build())
-            .join();
-    requireTable(version.getExists());
-    return version;
-  }
-
-  private CommitResponse commitRecord(LogRecord.Builder record) {
-    return pool.commit(CommitRequest.newBuilder().setTable(table).setRecord(record).build()).join();
-  }
-
-  private boolean hasElapsed(long startNanos, Duration period) {
-    return scheduler.getNanoTime() - startNanos >= period.toNanos();
-  }
-
-  private void requireTable(boolean exists) {
+  static void requireTable(String table, boolean exists) {
     if (!exists) {
       throw new NoSuchTableException("Table does not exist: default.%s", table);
     }
+  }
+
+  /**
+   * Returns an export of {@code head} or of a later version. One update runs at a time, and reads
+   * the newest version, so a caller waits for two at most.
+   */
+  synchronized CompletableFuture<Export> exportHead(TableState head) {
+    Export export = newest;
+    if (export != null
+        && export.version().getVersion() >= head.getVersion()
+        && export.lease().isFresh(head)) {
+      return completedFuture(export);
+    }
+    if (!running.isDone()) {
+      return running.thenComposeAsync(unused -> exportHead(head), scheduler);
+    }
+    CompletableFuture<Export> update =
+        CompletableFuture.supplyAsync(() -> updateExport(head), threads.updates());
+    running = update;
+    return update;
+  }
+
+  private Export updateExport(TableState head) {
+    Export export =
+        takeReplacement(head)
+            .or(() -> Optional.ofNullable(newest).filter(old -> old.lease().keepOpen(head)))
+            .flatMap(previous -> exportChanges(previous, head))
+            .orElse(null);
+    if (export == null) {
+      newest = null;
+      replacedNanos = scheduler.getNanoTime();
+      export = exportAll(threads.encoders());
+    }
+    newest = export;
+    // A lease that pins the exported version holds no garbage.
+    if (replacement == null
+        && scheduler.getNanoTime() - replacedNanos >= REPLACEMENT_PERIOD.toNanos()
+        && export.lease().getPinnedVersion() < export.version().getVersion()) {
+      replacedNanos = scheduler.getNanoTime();
+      replacement =
+          CompletableFuture.supplyAsync(() -> exportAll(Runnable::run), threads.replacements());
+    }
+    return export;
+  }
+
+  private Optional<Export> takeReplacement(TableState head) {
+    CompletableFuture<Export> finished = replacement;
+    if (finished == null || !finished.isDone()) {
+      return Optional.empty();
+    }
+    replacement = null;
+    Export current = newest;
+    return Optional.ofNullable(finished.exceptionally(this::logFailure).join())
+        .filter(export -> current == null || export.lease().getId() > current.lease().getId())
+        .filter(export -> export.lease().keepOpen(head));
+  }
+
+  /** Returns empty if a drop has closed the lease of {@code previous}. */
+  private Optional<Export> exportChanges(Export previous, TableState head) {
+    ReadResponse version =
+        readVersion(
+            ReadRequest.newBuilder()
+                .setMinimumVersion(Math.max(head.getVersion(), previous.version().getVersion()))
+                .setMaxStalenessMs(Long.MAX_VALUE));
+    if (version.getIncarnation() != previous.version().getIncarnation()) {
+      return Optional.empty();
+    }
+    return Optional.of(version.getVersion() == previous.version().getVersion()
+        ? previous
+        : new ExportBuilder(getEngine(), version, previous.lease(), threads.encoders())
+            .exportChanges(previous));
+  }
+
+  private Export exportAll(Executor encoders) {
+    long startNanos = scheduler.getNanoTime();
+    ExportLease lease = new ExportLease(committer, table, scheduler);
+    long leaseNanos = scheduler.getNanoTime() - startNanos;
+    try {
+      ReadResponse version =
+          readVersion(ReadRequest.newBuilder().setVersion(lease.getPinnedVersion()));
+      Export export = new ExportBuilder(getEngine(), version, lease, encoders).exportAll();
+      LOG.info(
+          "Full Iceberg export table={} version={} file_count={} duration_ms={} lease_ms={}",
+          table,
+          version.getVersion(),
+          version.getFileCount(),
+          Duration.ofNanos(scheduler.getNanoTime() - startNanos).toMillis(),
+          Duration.ofNanos(leaseNanos).toMillis());
+      return export;
+    } catch (RuntimeException failure) {
+      lease.release();
+      throw failure;
+    }
+  }
+
+  private ReadResponse readVersion(ReadRequest.Builder request) {
+    ReadResponse version = getEngine().read(request.build()).join();
+    requireTable(table, version.getExists());
+    return version;
+  }
+
+  private TableEngine getEngine() {
+    return pool.getEngine(table);
   }
 
   private @Nullable Export logFailure(Throwable failure) {

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,11 @@ public final class StatusEndpoint implements HttpEndpoint {
   }
 
   @Override
-  public HttpResponse handleRequest(HttpRequest request) throws IOException {
+  public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) throws IOException {
+    return CompletableFuture.completedFuture(createResponse(request));
+  }
+
+  private HttpResponse createResponse(HttpRequest request) throws IOException {
     if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
       return HttpResponse.ofError(
           405, "UnsupportedOperationException", "Only GET and HEAD are supported");

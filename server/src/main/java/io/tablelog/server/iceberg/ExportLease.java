@@ -1,0 +1,90 @@
+package io.tablelog.server.iceberg;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.TableState;
+import io.tablelog.server.request.RecordCommitter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Protects the objects of consecutive exports, and pins their versions. Thread-safe. */
+final class ExportLease {
+  /** A loaded snapshot stays readable for the timeout minus the renewal period. */
+  static final Duration TIMEOUT = Duration.ofMinutes(70);
+
+  private static final Duration RENEWAL_PERIOD = Duration.ofMinutes(10);
+
+  private final RecordCommitter committer;
+  private final String table;
+  private final Scheduler scheduler;
+  private final long id;
+  private final long pinnedVersion;
+  private volatile long renewedNanos;
+
+  /** Opens a lease that pins the head. Blocks. */
+  ExportLease(RecordCommitter committer, String table, Scheduler scheduler) {
+    this.committer = committer;
+    this.table = table;
+    this.scheduler = scheduler;
+    this.renewedNanos = scheduler.getNanoTime();
+    OpenLease.Builder open =
+        OpenLease.newBuilder()
+            .setOwner("iceberg export")
+            .setTimeoutMs(TIMEOUT.toMillis())
+            .setPinsVersion(true);
+    CommitResponse opened = commitRecord(LogRecord.newBuilder().setOpenLease(open)).join();
+    checkState(opened.hasAccepted(), "The export's lease was refused: %s", opened);
+    this.id = opened.getAccepted().getLeaseId();
+    this.pinnedVersion = opened.getAccepted().getVersion();
+  }
+
+  long getId() {
+    return id;
+  }
+
+  long getPinnedVersion() {
+    return pinnedVersion;
+  }
+
+  /** Returns whether a snapshot under this lease may be served without a renewal. */
+  boolean isFresh(TableState head) {
+    return !isClosed(head) && scheduler.getNanoTime() - renewedNanos < RENEWAL_PERIOD.toNanos();
+  }
+
+  /** Renews the lease unless it is fresh. Returns false if it is closed. Blocks. */
+  boolean keepOpen(TableState head) {
+    if (isFresh(head) || isClosed(head)) {
+      return !isClosed(head);
+    }
+    long sentNanos = scheduler.getNanoTime();
+    boolean renewed =
+        commitRecord(LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(id)))
+            .join()
+            .hasAccepted();
+    if (renewed) {
+      renewedNanos = sentNanos;
+    }
+    return renewed;
+  }
+
+  /** Starts to close a lease whose objects no client has seen. If that fails, it expires. */
+  void release() {
+    var unused =
+        commitRecord(LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(id)));
+  }
+
+  /** {@code head} may be older than the lease. */
+  private boolean isClosed(TableState head) {
+    return id <= head.getHeader().getLastLeaseId() && !head.getLeases().containsKey(id);
+  }
+
+  private CompletableFuture<CommitResponse> commitRecord(LogRecord.Builder record) {
+    return committer.commitRecord(table, record);
+  }
+}

@@ -1,0 +1,60 @@
+package io.tablelog.server.request;
+
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableService;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits this server's own control records through the table's committer. A busy committer writes
+ * log objects back to back, so another server that races with it can lose for minutes. Thread-safe.
+ */
+public final class RecordCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordCommitter.class);
+  private static final long PEER_TIMEOUT_SECONDS = 5;
+
+  private final EnginePool pool;
+  private final Map<String, ? extends TableService> peers;
+
+  /** {@code peers} are the other configured members, by address. No other address is used. */
+  public RecordCommitter(EnginePool pool, Map<String, ? extends TableService> peers) {
+    this.pool = pool;
+    this.peers = peers;
+  }
+
+  /** Commits {@code record}, which may be applied twice if the committer does not answer. */
+  public CompletableFuture<CommitResponse> commitRecord(String table, LogRecord.Builder record) {
+    CommitRequest request = CommitRequest.newBuilder().setTable(table).setRecord(record).build();
+    return pool.commit(request.toBuilder().setAcceptsRedirect(true).build())
+        .thenCompose(
+            response ->
+                response.hasRedirectAddress()
+                    ? commitThrough(response.getRedirectAddress(), request)
+                    : CompletableFuture.completedFuture(response));
+  }
+
+  private CompletableFuture<CommitResponse> commitThrough(String address, CommitRequest request) {
+    TableService peer = peers.get(address);
+    if (peer == null) {
+      return pool.commit(request);
+    }
+    return Futures.call(() -> peer.commit(request))
+        .orTimeout(PEER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionallyCompose(
+            failure -> {
+              LOG.warn(
+                  "Committing to table={} directly, because committer={} failed: {}",
+                  request.getTable(),
+                  address,
+                  Futures.unwrap(failure).toString());
+              return pool.commit(request);
+            });
+  }
+}
