@@ -2,6 +2,7 @@ package io.tablelog.server.iceberg;
 
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import io.tablelog.core.file.Partition;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;

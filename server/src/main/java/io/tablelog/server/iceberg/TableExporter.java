@@ -126,10 +126,11 @@ final class TableExporter {
     if (version.getIncarnation() != previous.version().getIncarnation()) {
       return Optional.empty();
     }
-    return Optional.of(version.getVersion() == previous.version().getVersion()
-        ? previous
-        : new ExportBuilder(getEngine(), version, previous.lease(), threads.encoders())
-            .exportChanges(previous));
+    return Optional.of(
+        version.getVersion() == previous.version().getVersion()
+            ? previous
+            : new ExportBuilder(getEngine(), version, previous.lease(), threads.encoders())
+                .exportChanges(previous));
   }
 
   private Export exportAll(Executor encoders) {
