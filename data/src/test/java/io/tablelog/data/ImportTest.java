@@ -119,6 +119,8 @@ class ImportTest extends WarehouseTest {
           0.parquet | SELECT 1 AS id | neither the path nor the file
           0.parquet | SELECT 1 AS id, unnest([1, 2]) AS p | do not show a single value
           _delta_log/0.parquet | SELECT 1 AS id | Delta table
+          .hoodie/0.commit | SELECT 1 AS id | Hudi table
+          _spark_metadata/0 | SELECT 1 AS id | streaming file sink
           """)
   void refusesFileThatWouldBeMisread(String key, String query, String expectedMessage)
       throws Exception {
@@ -128,6 +130,18 @@ class ImportTest extends WarehouseTest {
     assertThatThrownBy(job::commitWithoutBatchId)
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesOnlyDatesThatDifferInLegacyCalendar() throws Exception {
+    String legacyOption = "KV_METADATA {'org.apache.spark.version': '2.4.8'}";
+    writeParquet("lake/0.parquet", "SELECT DATE '0001-01-01' AS day", legacyOption);
+    Table table = createTable("day date");
+    assertThatThrownBy(engine.importFiles(table, getLocation())::commitWithoutBatchId)
+        .hasMessageContaining("legacy calendar");
+    writeParquet("lake/0.parquet", "SELECT DATE '1582-10-15' AS day", legacyOption);
+    engine.importFiles(table, getLocation()).commitWithoutBatchId();
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Listings;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectKeys;
 import io.tablelog.storage.ObjectStore;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a prefix. The pages of one listing are sequential, so one that needs several is split into
@@ -39,38 +39,12 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
     for (int digit = 1; digit < 16; digit++) {
       String end = directory + Character.forDigit(digit, 16);
       if (ObjectKeys.ORDER.compare(start, end) < 0) {
-        ranges.add(visitRange(start, end));
+        ranges.add(Listings.visitRange(store, prefix, start, end, visitor));
         start = end;
       }
     }
-    ranges.add(visitRange(start, null));
+    ranges.add(Listings.visitRange(store, prefix, start, null, visitor));
     return Futures.collect(ranges).thenAccept(unused -> {});
-  }
-
-  /** Visits the keys in (start, end], or all after {@code start} if {@code end} is null. */
-  private CompletableFuture<Void> visitRange(String start, @Nullable String end) {
-    String[] startAfter = {start};
-    return Futures.loop(
-        () ->
-            store
-                .list(prefix, startAfter[0])
-                .thenApply(
-                    page -> {
-                      List<ObjectInfo> inRange =
-                          page.objects().stream()
-                              .filter(
-                                  object ->
-                                      end == null
-                                          || ObjectKeys.ORDER.compare(object.key(), end) <= 0)
-                              .toList();
-                      visitor.accept(inRange);
-                      boolean continues =
-                          page.truncated() && inRange.size() == page.objects().size();
-                      if (continues) {
-                        startAfter[0] = getLastKey(inRange);
-                      }
-                      return continues;
-                    }));
   }
 
   private static String getLastKey(List<ObjectInfo> objects) {

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that an existing Parquet file can be read as part of a table, and describes it. */
 public final class FileInspector {
+  /** From these values on, Spark's legacy calendar agrees with the one that Parquet specifies. */
+  private static final Map<Type, String> CALENDAR_LIMITS =
+      Map.of(PrimitiveType.DATE, "1582-10-15", PrimitiveType.TIMESTAMP, "1900-01-01");
+
   private final TableDefinition definition;
   private final ParquetFooter footer;
   private boolean hasFieldIds = true;
@@ -126,12 +130,27 @@ public final class FileInspector {
                 && footer.computeStatistics(stored, field.id()).nullCount() == 0),
         "required column '%s' may contain nulls",
         field.name());
+    if (topLevel) {
+      checkCalendar(stored, field);
+    }
     if (type instanceof StructType) {
       checkMembers(stored, field.id(), type.getChildren());
     } else {
       for (int index = 0; index < type.getChildren().size(); index++) {
         checkField(stored.children().get(index), type.getChildren().get(index), false);
       }
+    }
+  }
+
+  private void checkCalendar(ParquetField stored, Field field) {
+    String limit = CALENDAR_LIMITS.get(field.type());
+    if (limit != null && footer.usesHybridCalendar()) {
+      Value lower = footer.computeStatistics(stored, field.id()).lowerBound();
+      checkArgument(
+          lower == null || lower.compareTo(Value.of(field.type(), limit)) >= 0,
+          "column '%s' has values before %s in Spark's legacy calendar; insert the file's rows with Spark",
+          field.name(),
+          limit);
     }
   }
 

@@ -3,7 +3,7 @@ package io.tablelog.jobs.importing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.log.LogFile;
-import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
@@ -43,6 +43,13 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
   private static final String FIRST_LOG_KEY = LogFile.getKey(1);
   private static final int LISTING_CONCURRENCY = 32;
 
+  /** Hidden directories whose logs say which of the neighbouring files are live. */
+  private static final Map<String, String> FORMATS_BY_LOG_DIRECTORY =
+      Map.of(
+          "/_delta_log/", "a Delta table",
+          "/.hoodie/", "a Hudi table",
+          "/_spark_metadata/", "the output of a Spark streaming file sink");
+
   /**
    * Lists a directory or an {@code s3://} prefix.
    *
@@ -58,10 +65,13 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
         String key = "/" + object.key();
         checkArgument(
             !key.endsWith("/" + FIRST_LOG_KEY), "%s contains a Tablelog table", directory);
-        checkArgument(
-            !key.contains("/_delta_log/"),
-            "%s contains a Delta table, whose directory also holds files with deleted rows",
-            directory);
+        FORMATS_BY_LOG_DIRECTORY.forEach(
+            (logDirectory, format) ->
+                checkArgument(
+                    !key.contains(logDirectory),
+                    "%s contains %s, whose directory also holds files with deleted or uncommitted rows",
+                    directory,
+                    format));
       }
       List<ObjectInfo> files =
           objects.stream().filter(object -> HivePaths.isDataFile(object.key())).toList();
@@ -130,23 +140,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
   private static CompletableFuture<List<ObjectInfo>> listRange(
       ObjectStore store, String afterKey, @Nullable String throughKey) {
     List<ObjectInfo> objects = new ArrayList<>();
-    return Futures.loop(
-            () ->
-                store
-                    .list("", objects.isEmpty() ? afterKey : objects.get(objects.size() - 1).key())
-                    .thenApply(
-                        page -> {
-                          List<ObjectInfo> inRange =
-                              page.objects().stream()
-                                  .filter(
-                                      object ->
-                                          throughKey == null
-                                              || ObjectKeys.ORDER.compare(object.key(), throughKey)
-                                                  <= 0)
-                                  .toList();
-                          objects.addAll(inRange);
-                          return page.truncated() && inRange.size() == page.objects().size();
-                        }))
+    return Listings.visitRange(store, "", afterKey, throughKey, objects::addAll)
         .thenApply(unused -> objects);
   }
 

@@ -113,6 +113,17 @@ public final class ParquetFooter {
     return metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
   }
 
+  /** Returns whether Spark wrote old dates in the Julian calendar, as it did before version 3. */
+  public boolean usesHybridCalendar() {
+    return metadata.isSetKey_value_metadata()
+        && metadata.getKey_value_metadata().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().equals("org.apache.spark.legacyDateTime")
+                        || (entry.getKey().equals("org.apache.spark.version")
+                            && String.valueOf(entry.getValue()).startsWith("2.")));
+  }
+
   /** Returns the exact counts and untruncated bounds that the footer has for a scalar column. */
   public ColumnStatistics computeStatistics(ParquetField column, int fieldId) {
     return new FooterStatistics(metadata, column).computeStatistics(fieldId);
