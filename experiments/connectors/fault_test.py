@@ -151,7 +151,7 @@ def inject_fault(target, action, drivers, task_managers):
     """Returns whether the target had a running process."""
     cluster_option = ["--directory", work_directory / "cluster"]
     running = [driver for driver in drivers if not driver.is_finished()]
-    victim = None
+    target_job = None
     if target in ("server", "storage"):
         nodes = run_tablelog("cluster", "status", *cluster_option)["nodes"]
         node = generator.choice([node for node in nodes if node["role"] == target and node["pid"]])
@@ -160,10 +160,10 @@ def inject_fault(target, action, drivers, task_managers):
         pids = [generator.choice(task_managers).process.pid]
     else:
         candidates = [d for d in running if (d.name == "merge") == target.startswith("merge")]
-        victim = generator.choice(candidates) if candidates else None
-        if not victim or not victim.find_executors():
+        target_job = generator.choice(candidates) if candidates else None
+        if not target_job or not target_job.find_executors():
             return False
-        pids = victim.find_executors() if target.endswith("executor") else [victim.process.pid]
+        pids = target_job.find_executors() if target.endswith("executor") else [target_job.process.pid]
     pid = generator.choice(pids)
     print(f"{time.strftime('%X')} {action} {target}", flush=True)
     if action == "kill":
@@ -174,7 +174,7 @@ def inject_fault(target, action, drivers, task_managers):
     else:
         send_signal(pid, signal.SIGSTOP)
         if target.endswith("driver"):
-            victim.start_copy()
+            target_job.start_copy()
         time.sleep(PAUSE_SECONDS)
         send_signal(pid, signal.SIGCONT)
     return True

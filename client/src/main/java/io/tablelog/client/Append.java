@@ -48,7 +48,7 @@ public final class Append implements TableWrite {
 
   @Override
   public CompletableFuture<Committed> commitAsync(BatchId batch) {
-    return commit.send(batch, CommitRequest::newBuilder);
+    return commit.sendRequest(batch, CommitRequest::newBuilder);
   }
 
   @Override

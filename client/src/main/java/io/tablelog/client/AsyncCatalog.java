@@ -134,7 +134,7 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<List<String>> listTables() {
-    return Failures.guard(
+    return Failures.callTranslated(
         () ->
             listDirectories()
                 .thenCompose(
@@ -151,7 +151,7 @@ public final class AsyncCatalog {
   public CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
     String name = engine.getName();
     TableService service = createService(scheduler);
-    return Failures.guard(
+    return Failures.callTranslated(
         () ->
             readHead(service, name)
                 .thenCompose(
@@ -226,7 +226,7 @@ public final class AsyncCatalog {
   }
 
   private static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
-    return Failures.guard(
+    return Failures.callTranslated(
         () -> service.read(ReadRequest.newBuilder().setTable(TableNames.validate(name)).build()));
   }
 

@@ -91,12 +91,13 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<ScanPlan> planScan(Predicate predicate, Duration maxStaleness) {
-    return Failures.guard(() -> session.planScan(TableSession.selectHead(maxStaleness), predicate));
+    return Failures.callTranslated(
+        () -> session.planScan(TableSession.selectHead(maxStaleness), predicate));
   }
 
   /** Plans on a retained version, in one round trip unless the plan is paged. */
   public CompletableFuture<ScanPlan> planScanAt(Predicate predicate, long version) {
-    return Failures.guard(() -> session.planScan(selectVersion(version), predicate));
+    return Failures.callTranslated(() -> session.planScan(selectVersion(version), predicate));
   }
 
   public CompletableFuture<Append> beginAppend() {
@@ -136,7 +137,7 @@ public final class AsyncTable {
                                 beginTransaction()
                                     .thenCompose(
                                         transaction ->
-                                            Failures.guard(
+                                            Failures.callTranslated(
                                                     () ->
                                                         new RestoreJob(session, transaction, target)
                                                             .commitRestore(batch))
@@ -162,14 +163,14 @@ public final class AsyncTable {
   /** Returns the first page of {@link Table#readHistory}. */
   public CompletableFuture<VersionPage<HistoryEntry>> readHistory(
       long afterVersion, long throughVersion) {
-    return Failures.guard(
+    return Failures.callTranslated(
         () -> new ChangeReader(session).readHistory(afterVersion, throughVersion));
   }
 
   /** Returns the first page of {@link Table#readChanges}. */
   public CompletableFuture<VersionPage<Change>> readChanges(
       long afterVersion, long throughVersion, Predicate predicate) {
-    return Failures.guard(
+    return Failures.callTranslated(
         () -> {
           CompletableFuture<BoundPredicate> bound =
               predicate.equals(Predicates.alwaysTrue())
@@ -188,13 +189,13 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<DurableLease> openLease(Duration timeout) {
-    return Failures.guard(
+    return Failures.callTranslated(
             () -> leases.openLease(session.getLeaseTarget(), HeldLease.Kind.DURABLE, timeout))
         .thenApply(lease -> new DurableLease(lease, session.getScheduler()));
   }
 
   public CompletableFuture<Void> renewLease(long leaseId) {
-    return Failures.guard(
+    return Failures.callTranslated(
         () ->
             session
                 .getLeaseTarget()
@@ -202,7 +203,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Void> releaseLease(long leaseId) {
-    return Failures.guard(() -> session.getLeaseTarget().closeLease(leaseId));
+    return Failures.callTranslated(() -> session.getLeaseTarget().closeLease(leaseId));
   }
 
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
@@ -236,13 +237,13 @@ public final class AsyncTable {
   }
 
   private CompletableFuture<PendingCommit> beginBlindCommit(String operation) {
-    return Failures.guard(appendLease::acquireLease)
+    return Failures.callTranslated(appendLease::acquireLease)
         .thenApply(lease -> new PendingCommit(session, lease, operation));
   }
 
   private CompletableFuture<AsyncTransaction> openTransaction(
       Function<HeldLease, CompletableFuture<Snapshot>> readSnapshot) {
-    return Failures.guard(
+    return Failures.callTranslated(
             () ->
                 leases.openLease(
                     session.getLeaseTarget(), HeldLease.Kind.TRANSACTION, leaseTimeout))
@@ -273,7 +274,7 @@ public final class AsyncTable {
     return beginBlindCommit(operation)
         .thenCompose(
             staging ->
-                Failures.guard(() -> staging.stageFiles(files))
+                Failures.callTranslated(() -> staging.stageFiles(files))
                     .thenCompose(commitSet)
                     .whenComplete(
                         (committed, failure) -> {

@@ -85,7 +85,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Void> declare(Predicate predicate) {
-    return Failures.guard(
+    return Failures.callTranslated(
         () ->
             lease.renew(
                 RenewLease.newBuilder()
@@ -93,7 +93,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Void> reserve(Predicate predicate, Duration duration) {
-    return Failures.guard(
+    return Failures.callTranslated(
         () -> {
           checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
           return lease.renew(
@@ -106,7 +106,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Void> checkConflicts() {
-    return Failures.guard(
+    return Failures.callTranslated(
         () -> {
           CommitRequest.Builder request = createRequest();
           return commit
@@ -133,7 +133,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<List<Change>> advance() {
-    return Failures.guard(
+    return Failures.callTranslated(
         () ->
             session
                 .readSnapshot(TableSession.selectHead(Duration.ZERO))
@@ -143,7 +143,7 @@ public final class AsyncTransaction {
   public CompletableFuture<Committed> commit(BatchId batch) {
     // Built outside the commit's lock, which is always taken after this object's lock.
     CommitRequest.Builder request = createRequest();
-    return commit.send(batch, () -> request);
+    return commit.sendRequest(batch, () -> request);
   }
 
   public CompletableFuture<Committed> commitWithoutBatchId() {

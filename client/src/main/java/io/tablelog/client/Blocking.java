@@ -23,12 +23,12 @@ final class Blocking {
 
   private Blocking() {}
 
-  static <T> T await(CompletableFuture<T> future) {
-    return await(
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    return awaitResult(
         future, cause -> new TablelogException("The calling thread was interrupted", cause));
   }
 
-  private static <T> T await(
+  private static <T> T awaitResult(
       CompletableFuture<T> future,
       Function<InterruptedException, TablelogException> describeInterrupt) {
     try {
@@ -37,12 +37,12 @@ final class Blocking {
       Thread.currentThread().interrupt();
       throw describeInterrupt.apply(interrupt);
     } catch (ExecutionException failure) {
-      throw Failures.translate(requireNonNull(failure.getCause()));
+      throw Failures.translateFailure(requireNonNull(failure.getCause()));
     }
   }
 
   static <T> T awaitCommit(CompletableFuture<T> future) {
-    return await(
+    return awaitResult(
         future,
         cause ->
             new CommitOutcomeUnknownException(
@@ -81,7 +81,7 @@ final class Blocking {
                 if (next == null) {
                   return endOfData();
                 }
-                P page = await(next);
+                P page = awaitResult(next);
                 next = readNext.apply(page);
                 return getItems.apply(page);
               }

@@ -54,17 +54,17 @@ public final class Catalog implements AutoCloseable {
    * @throws TableNotFoundException if there is no such table
    */
   public Table loadTable(String name) {
-    return new Table(Blocking.await(catalog.loadTable(name)), this);
+    return new Table(Blocking.awaitResult(catalog.loadTable(name)), this);
   }
 
   /** Loads a handle whose renewals and retries are timed by {@code scheduler}. */
   public Table loadTable(String name, Scheduler scheduler) {
-    return new Table(Blocking.await(catalog.loadTable(name, scheduler)), this);
+    return new Table(Blocking.awaitResult(catalog.loadTable(name, scheduler)), this);
   }
 
   /** Returns the sorted names of the tables that the caller may read. */
   public List<String> listTables() {
-    return Blocking.await(catalog.listTables());
+    return Blocking.awaitResult(catalog.listTables());
   }
 
   /**
@@ -83,7 +83,7 @@ public final class Catalog implements AutoCloseable {
    * @throws TableNotFoundException if the table was never created
    */
   public CleanupResult cleanupTable(String name, CleanupOptions options) {
-    return Blocking.await(catalog.cleanupTable(getEngine(name), options));
+    return Blocking.awaitResult(catalog.cleanupTable(getEngine(name), options));
   }
 
   /** Returns the store whose keys are relative to the warehouse. */

@@ -15,15 +15,15 @@ final class Failures {
   private Failures() {}
 
   /** Runs an operation that commits no entry, and translates its failure. */
-  static <T> CompletableFuture<T> guard(Supplier<CompletableFuture<T>> operation) {
+  static <T> CompletableFuture<T> callTranslated(Supplier<CompletableFuture<T>> operation) {
     return Futures.call(operation)
         .exceptionally(
             failure -> {
-              throw translate(failure);
+              throw translateFailure(failure);
             });
   }
 
-  static RuntimeException translate(Throwable wrapped) {
+  static RuntimeException translateFailure(Throwable wrapped) {
     Throwable failure = Futures.unwrap(wrapped);
     if (failure instanceof RefusalException refused) {
       return translateRefusal(refused.getRefusal());
@@ -51,7 +51,7 @@ final class Failures {
 
   /** Translates the failure of a request to commit an entry. Anything inconclusive is unknown. */
   static RuntimeException translateCommitFailure(Throwable failure) {
-    RuntimeException translated = translate(failure);
+    RuntimeException translated = translateFailure(failure);
     boolean isConclusive =
         translated instanceof CommitRefusedException
             || translated instanceof PermissionDeniedException

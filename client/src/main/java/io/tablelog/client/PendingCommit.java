@@ -92,7 +92,8 @@ final class PendingCommit {
   }
 
   /** Commits the files in the request that {@code template} starts. */
-  CompletableFuture<Committed> send(BatchId batch, Supplier<CommitRequest.Builder> template) {
+  CompletableFuture<Committed> sendRequest(
+      BatchId batch, Supplier<CommitRequest.Builder> template) {
     return Futures.call(
         () -> {
           SentRequest attempt = prepareRequest(batch, template);

@@ -90,7 +90,7 @@ public final class Snapshot {
    * @throws IllegalArgumentException if {@code predicate} does not fit the schema
    */
   public List<DataFile> scanFiles(Predicate predicate) {
-    return Blocking.await(scanFilesAsync(predicate));
+    return Blocking.awaitResult(scanFilesAsync(predicate));
   }
 
   /** The non-blocking form of {@link #scanFiles}. */

@@ -69,7 +69,7 @@ public final class Table {
 
   /** Returns a version that was the head at most {@code maxStaleness} ago. */
   public Snapshot getSnapshot(Duration maxStaleness) {
-    return Blocking.await(table.getSnapshot(maxStaleness));
+    return Blocking.awaitResult(table.getSnapshot(maxStaleness));
   }
 
   /**
@@ -78,12 +78,12 @@ public final class Table {
    * @throws VersionUnavailableException if {@code version} is not committed or not retained
    */
   public Snapshot getSnapshotAt(long version) {
-    return Blocking.await(table.getSnapshotAt(version));
+    return Blocking.awaitResult(table.getSnapshotAt(version));
   }
 
   /** Returns the newest version committed at or before {@code time}, if it is retained. */
   public Snapshot getSnapshotAt(Instant time) {
-    return Blocking.await(table.getSnapshotAt(time));
+    return Blocking.awaitResult(table.getSnapshotAt(time));
   }
 
   /** Returns the head and its files that may match. One round trip, unless the plan is paged. */
@@ -93,7 +93,7 @@ public final class Table {
 
   /** Plans on a version that was the head at most {@code maxStaleness} ago. */
   public ScanPlan planScan(Predicate predicate, Duration maxStaleness) {
-    return Blocking.await(planScanAsync(predicate, maxStaleness));
+    return Blocking.awaitResult(planScanAsync(predicate, maxStaleness));
   }
 
   /** The non-blocking form of {@link #planScan}. Zero {@code maxStaleness} is linearizable. */
@@ -103,7 +103,7 @@ public final class Table {
 
   /** Begins a blind append. Does no I/O while the handle's lease is open. */
   public Append beginAppend() {
-    return Blocking.await(beginAppendAsync());
+    return Blocking.awaitResult(beginAppendAsync());
   }
 
   /** The non-blocking form of {@link #beginAppend}. */
@@ -113,7 +113,7 @@ public final class Table {
 
   /** Begins a transaction that reads the head. */
   public Transaction beginTransaction() {
-    return new Transaction(Blocking.await(table.beginTransaction()));
+    return new Transaction(Blocking.awaitResult(table.beginTransaction()));
   }
 
   /**
@@ -121,7 +121,7 @@ public final class Table {
    * while the transaction runs.
    */
   public Transaction beginTransaction(Snapshot snapshot) {
-    return new Transaction(Blocking.await(table.beginTransaction(snapshot)));
+    return new Transaction(Blocking.awaitResult(table.beginTransaction(snapshot)));
   }
 
   /** Applies {@code changes} in order to the newest definition, as one commit. */
@@ -144,7 +144,7 @@ public final class Table {
 
   /** Looks up a writer id and batch number, so that a rerun can skip its work. */
   public Optional<CommittedBatch> findBatch(BatchId batch) {
-    return Blocking.await(table.findBatch(batch));
+    return Blocking.awaitResult(table.findBatch(batch));
   }
 
   /** Returns the commits in ({@code afterVersion}, {@code throughVersion}], a page at a time. */
@@ -165,12 +165,12 @@ public final class Table {
 
   /** Returns the open leases. */
   public List<LeaseInfo> getLeases() {
-    return Blocking.await(table.getLeases());
+    return Blocking.awaitResult(table.getLeases());
   }
 
   /** Opens a lease that outlives this process by {@code timeout}. */
   public DurableLease openLease(Duration timeout) {
-    return Blocking.await(table.openLease(timeout));
+    return Blocking.awaitResult(table.openLease(timeout));
   }
 
   /**
@@ -179,12 +179,12 @@ public final class Table {
    * @throws LeaseClosedException if it has closed
    */
   public void renewLease(long leaseId) {
-    Blocking.await(table.renewLease(leaseId));
+    Blocking.awaitResult(table.renewLease(leaseId));
   }
 
   /** Closes a lease, unless it is closed. Its uncommitted files can no longer be committed. */
   public void releaseLease(long leaseId) {
-    Blocking.await(table.releaseLease(leaseId));
+    Blocking.awaitResult(table.releaseLease(leaseId));
   }
 
   /** Appends files that were written under any open leases, such as {@link DurableLease}s. */
@@ -214,7 +214,7 @@ public final class Table {
    * @return false if another writer published one first
    */
   public boolean checkpoint() {
-    return Blocking.await(catalog.getEngine(getName()).writeCheckpoint());
+    return Blocking.awaitResult(catalog.getEngine(getName()).writeCheckpoint());
   }
 
   /** Runs one cleanup pass, as {@link Catalog#cleanupTable} does. */
@@ -224,7 +224,7 @@ public final class Table {
 
   /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
   public Verification verify() {
-    return Blocking.await(catalog.getEngine(getName()).verify());
+    return Blocking.awaitResult(catalog.getEngine(getName()).verify());
   }
 
   private static <T> Iterable<T> iterateVersions(

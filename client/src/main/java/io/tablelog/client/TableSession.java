@@ -103,11 +103,11 @@ final class TableSession {
   }
 
   CompletableFuture<ReadResponse> read(ReadRequest.Builder request) {
-    return describe(request).thenApply(Described::response);
+    return readWithDefinition(request).thenApply(Described::response);
   }
 
   CompletableFuture<Snapshot> readSnapshot(ReadRequest.Builder request) {
-    return describe(request).thenApply(this::createSnapshot);
+    return readWithDefinition(request).thenApply(this::createSnapshot);
   }
 
   /** Binds to the known definition, and again if the version that is read has another. */
@@ -118,7 +118,7 @@ final class TableSession {
     } catch (IllegalArgumentException possiblyOutdated) {
       return readSnapshot(request).thenCompose(snapshot -> planOn(snapshot, predicate));
     }
-    return describe(request.setPredicate(bound.toProto()))
+    return readWithDefinition(request.setPredicate(bound.toProto()))
         .thenCompose(
             described -> {
               Snapshot snapshot = createSnapshot(described);
@@ -182,7 +182,7 @@ final class TableSession {
     return snapshot.scanFilesAsync(predicate).thenApply(files -> new ScanPlan(snapshot, files));
   }
 
-  private CompletableFuture<Described> describe(ReadRequest.Builder builder) {
+  private CompletableFuture<Described> readWithDefinition(ReadRequest.Builder builder) {
     boolean selectsHead = !builder.hasVersion() && !builder.hasTimestampMs();
     KnownDefinition sent = getKnownDefinition();
     ReadRequest request =
@@ -191,7 +191,7 @@ final class TableSession {
             .setKnownDefinitionVersion(sent.version())
             .setMinimumVersion(Math.max(builder.getMinimumVersion(), highestVersion.get()))
             .build();
-    return Failures.guard(() -> getService().read(request))
+    return Failures.callTranslated(() -> getService().read(request))
         .thenCompose(
             response -> {
               long version = response.getVersion();
@@ -204,10 +204,10 @@ final class TableSession {
                     request.getMinimumVersion());
               }
               if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
-                // A concurrent call delivered a newer version first. Any version from that one on
-                // is
-                // fresher than this response, so the head need not be confirmed again.
-                return describe(request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS));
+                // A concurrent call delivered a newer version first. Any later one is fresher than
+                // this response, so the head need not be confirmed again.
+                return readWithDefinition(
+                    request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS));
               }
               checkIncarnation(response);
               if (response.getDefinitionVersion() == sent.version()) {

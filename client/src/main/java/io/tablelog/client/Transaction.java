@@ -49,7 +49,7 @@ public final class Transaction implements TableWrite {
    * reads.
    */
   public List<DataFile> scanFilesForCompaction(Predicate predicate) {
-    return Blocking.await(transaction.scanFilesForCompaction(predicate));
+    return Blocking.awaitResult(transaction.scanFilesForCompaction(predicate));
   }
 
   /** Removes files that a scan returned. */
@@ -69,7 +69,7 @@ public final class Transaction implements TableWrite {
 
   /** Announces the rows that this transaction will rewrite, so that compaction avoids them. */
   public void declare(Predicate predicate) {
-    Blocking.await(transaction.declare(predicate));
+    Blocking.awaitResult(transaction.declare(predicate));
   }
 
   /**
@@ -78,7 +78,7 @@ public final class Transaction implements TableWrite {
    * @throws CommitConflictException if a commit would be refused
    */
   public void checkConflicts() {
-    Blocking.await(transaction.checkConflicts());
+    Blocking.awaitResult(transaction.checkConflicts());
   }
 
   /**
@@ -89,7 +89,7 @@ public final class Transaction implements TableWrite {
    *     to the files that may match a recorded read or that this transaction removes
    */
   public List<Change> advance() {
-    return Blocking.await(transaction.advance());
+    return Blocking.awaitResult(transaction.advance());
   }
 
   /**
@@ -98,7 +98,7 @@ public final class Transaction implements TableWrite {
    * commit to succeed; conflict checks are unchanged.
    */
   public void reserve(Predicate predicate, Duration duration) {
-    Blocking.await(transaction.reserve(predicate, duration));
+    Blocking.awaitResult(transaction.reserve(predicate, duration));
   }
 
   @Override

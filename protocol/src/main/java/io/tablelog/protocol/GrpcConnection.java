@@ -80,29 +80,30 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
 
   @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-    return call(commitChannel, TablesGrpc.getCommitMethod(), request, CALL_TIMEOUT);
+    return sendCall(commitChannel, TablesGrpc.getCommitMethod(), request, CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return call(chooseReadChannel(), TablesGrpc.getCheckConflictsMethod(), request, CALL_TIMEOUT);
+    return sendCall(
+        chooseReadChannel(), TablesGrpc.getCheckConflictsMethod(), request, CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<ReadResponse> read(ReadRequest request) {
-    return call(chooseReadChannel(), TablesGrpc.getReadMethod(), request, CALL_TIMEOUT);
+    return sendCall(chooseReadChannel(), TablesGrpc.getReadMethod(), request, CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return call(chooseReadChannel(), TablesGrpc.getReadChangesMethod(), request, CALL_TIMEOUT);
+    return sendCall(chooseReadChannel(), TablesGrpc.getReadChangesMethod(), request, CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<Void> ping() {
     // The caller paces its probes; gRPC's own backoff would hide a restart for up to two minutes.
     listChannels().forEach(ManagedChannel::resetConnectBackoff);
-    return call(
+    return sendCall(
             commitChannel,
             TablesGrpc.getPingMethod(),
             PingRequest.getDefaultInstance(),
@@ -112,7 +113,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
 
   /** Asks the server to stand by for {@code table}. */
   public CompletableFuture<Void> follow(String table) {
-    return call(
+    return sendCall(
             commitChannel,
             TablesGrpc.getFollowMethod(),
             FollowRequest.newBuilder().setTable(table).build(),
@@ -166,7 +167,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
     return tls.build();
   }
 
-  private <Q extends Message, R> CompletableFuture<R> call(
+  private <Q extends Message, R> CompletableFuture<R> sendCall(
       Supplier<ManagedChannel> channel,
       MethodDescriptor<Q, R> method,
       Q request,

@@ -254,10 +254,10 @@ final class CheckedTable {
       loop.check(
           version != null && !version.batch().equals(batch), "P3: false source mismatch", batch);
     } else {
-      loop.check(earlier == null, "I4: a committed batch was refused", batch, refusal);
+      loop.check(earlier == null, "a committed batch was refused", batch, refusal);
     }
     if (intent != null) {
-      loop.check(!intent.committed, "I4: a committed request was refused", batch, refusal);
+      loop.check(!intent.committed, "a committed request was refused", batch, refusal);
       intent.refused = true;
     }
   }

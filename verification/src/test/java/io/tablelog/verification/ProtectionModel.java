@@ -116,7 +116,7 @@ final class ProtectionModel {
     if (change.getKind() == DataChange.Kind.RESTORE) {
       loop.check(
           change.getRestoredVersion() >= retention.getVersion(),
-          "I11: an expired version was restored",
+          "an expired version was restored",
           change.getRestoredVersion());
     }
     if (change.getTransactionLeaseId() != 0) {
@@ -140,7 +140,7 @@ final class ProtectionModel {
 
   private void renewLease(long leaseId) {
     Lease lease = openLeases.get(leaseId);
-    loop.check(lease != null, "I10: a record uses a closed lease", leaseId);
+    loop.check(lease != null, "a record uses a closed lease", leaseId);
     if (lease != null) {
       lease.renewedNanos = loop.getNanoTime();
     }
@@ -148,7 +148,7 @@ final class ProtectionModel {
 
   private void closeLease(CloseLease close) {
     Lease lease = openLeases.remove(close.getLeaseId());
-    loop.check(lease != null, "I10: a lease was closed twice", close.getLeaseId());
+    loop.check(lease != null, "a lease was closed twice", close.getLeaseId());
     if (lease != null && close.hasExpiredRenewalCount()) {
       loop.check(
           loop.getNanoTime() - lease.renewedNanos >= lease.timeoutNanos * minimumLeaseAgeRatio,
@@ -164,7 +164,7 @@ final class ProtectionModel {
       Long superseding = supersedingSequences.put(key, Long.MAX_VALUE);
       loop.check(
           superseding == null || superseding == sequence,
-          "I9: a checkpoint uses a part of a superseded one",
+          "a checkpoint uses a part of a superseded one",
           key);
     }
     long leaseId = parseLeaseId(checkpointKeys.get(0));
@@ -174,7 +174,7 @@ final class ProtectionModel {
 
   private void applyRetention(Retention decision) {
     long version = decision.getVersion();
-    loop.check(version > retention.getVersion(), "I12: retention moved backward", version);
+    loop.check(version > retention.getVersion(), "retention moved backward", version);
     loop.check(
         openLeases.values().stream().allMatch(lease -> lease.pinnedVersion >= version),
         "P5: retention passed a pinned version",

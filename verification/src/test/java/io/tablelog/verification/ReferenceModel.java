@@ -105,7 +105,7 @@ final class ReferenceModel {
     if (!key.startsWith("log/")) {
       return;
     }
-    loop.check(key.equals(LogFile.getKey(++sequence)), "I1: the log has a hole or a repeat", key);
+    loop.check(key.equals(LogFile.getKey(++sequence)), "the log has a hole or a repeat", key);
     try {
       for (LogRecord record : stored.readLogObject(sequence).body().getRecordsList()) {
         loop.trace(() -> "log " + sequence + ": " + StoredTable.describeRecord(record));
@@ -125,14 +125,14 @@ final class ReferenceModel {
     loop.check(entry.getVersion() == number, "P1: versions are not dense", entry.getVersion());
     Intent intent = intents.get(entry.getOperation());
     if (intent != null) {
-      loop.check(!intent.refused, "I4: a refused request was committed", intent.label);
+      loop.check(!intent.refused, "a refused request was committed", intent.label);
       intent.committed = true;
     }
     loop.check(
         entry.hasCreate()
             ? before.incarnation() == 0
             : entry.getBatch().getIncarnation() == before.incarnation(),
-        "I2: the entry belongs to another incarnation",
+        "the entry belongs to another incarnation",
         number);
     Set<String> paths = new HashSet<>(entry.hasDrop() ? Set.of() : before.paths());
     List<Row> rows = entry.hasDrop() ? List.of() : before.rows();
@@ -162,7 +162,7 @@ final class ReferenceModel {
   private List<Row> applyDataChange(DataChange change, Intent intent, Set<String> paths) {
     boolean restores = change.getKind() == DataChange.Kind.RESTORE;
     for (DataFile file : stored.readFiles(change.getRemoved())) {
-      loop.check(paths.remove(file.getPath()), "I11: a removed file is not live", file.getPath());
+      loop.check(paths.remove(file.getPath()), "a removed file is not live", file.getPath());
     }
     List<Row> addedRows = new ArrayList<>();
     for (DataFile file : stored.readFiles(change.getAdded())) {
@@ -170,7 +170,7 @@ final class ReferenceModel {
       List<Row> rows = stored.readRows(path);
       loop.check(rows != null, "P5: an added file does not exist", path);
       boolean isNew = rowsByPath.put(path, rows) == null;
-      loop.check(paths.add(path) && (isNew || restores), "I11: a path was added twice", path);
+      loop.check(paths.add(path) && (isNew || restores), "a path was added twice", path);
       if (!restores) {
         protection.checkAddition(path);
       }

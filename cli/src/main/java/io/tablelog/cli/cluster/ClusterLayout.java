@@ -18,6 +18,7 @@ import java.util.Optional;
 /** A cluster's settings and ports, which its directory stores in {@code cluster.json}. */
 record ClusterLayout(ClusterSettings settings, List<Node> nodes) {
   static final String HOST = "127.0.0.1";
+  static final String BUCKET = "tablelog";
   private static final String FILE_NAME = "cluster.json";
 
   /** One node. A storage node's two ports are equal. */
@@ -67,6 +68,10 @@ record ClusterLayout(ClusterSettings settings, List<Node> nodes) {
 
   List<String> listEndpoints(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).map(Node::formatEndpoint).toList();
+  }
+
+  List<URI> listStorageUris() {
+    return listEndpoints(NodeRole.STORAGE).stream().map(URI::create).toList();
   }
 
   boolean areAllPortsFree() throws IOException {

@@ -4,13 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.simulator.SimulatorAdmin;
-import io.tablelog.simulator.StorageNodeCommand;
-import io.tablelog.simulator.StorageNodeSettings;
-import io.tablelog.simulator.fault.LatencyProfile;
 import io.tablelog.storage.s3.S3Settings;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,13 +22,11 @@ import java.util.Map;
  */
 public final class LocalCluster implements AutoCloseable {
   /** The bucket that holds the warehouse. */
-  public static final String BUCKET = "tablelog";
+  public static final String BUCKET = ClusterLayout.BUCKET;
 
-  private static final String MAIN_CLASS = "io.tablelog.cli.Main";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(30);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
-  private static final int PROBE_TIMEOUT_MILLIS = 5_000;
 
   private final ClusterLayout layout;
   private final List<NodeProcess> nodes;
@@ -90,7 +83,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<URI> getStorageEndpoints() {
-    return layout.listEndpoints(NodeRole.STORAGE).stream().map(URI::create).toList();
+    return layout.listStorageUris();
   }
 
   /** Returns each table server's {@code host:port}. */
@@ -158,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
     boolean storageComplete = getNodes(NodeRole.STORAGE).stream().allMatch(NodeStatus::running);
     SimulatorAdmin admin = new SimulatorAdmin(getStorageEndpoints());
     return Processes.pollCondition(
-        storageComplete ? CATCH_UP_WAIT : Duration.ZERO, () -> isReady(node, admin));
+        storageComplete ? CATCH_UP_WAIT : Duration.ZERO, () -> node.isReady(admin));
   }
 
   /** Sends SIGTERM, and SIGKILL if the node has not drained within 30 s. */
@@ -252,64 +245,13 @@ public final class LocalCluster implements AutoCloseable {
             for (Map.Entry<NodeProcess, Process> entry : launched.entrySet()) {
               entry.getKey().checkAlive(entry.getValue());
             }
-            return isReady(node, admin);
+            return node.isReady(admin);
           });
     }
   }
 
   private Process launchNode(NodeProcess node) throws IOException {
-    return node.startProcess(buildCommand(node), getEnvironment());
-  }
-
-  private List<String> buildCommand(NodeProcess process) {
-    ClusterLayout.Node node = process.getNode();
-    ClusterSettings settings = layout.settings();
-    if (node.role() == NodeRole.STORAGE) {
-      List<String> command =
-          new ArrayList<>(
-              StorageNodeCommand.buildProcessCommand(
-                  new StorageNodeSettings(
-                      node.index(),
-                      getStorageEndpoints(),
-                      ClusterLayout.HOST,
-                      process.getDataDirectory(),
-                      LatencyProfile.parseName(settings.profile()),
-                      List.of(BUCKET))));
-      command.addAll(1, Processes.listInheritedJvmOptions());
-      return command;
-    }
-    List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                "server",
-                "--port=" + node.port(),
-                "--http-port=" + node.httpPort(),
-                "--members=" + String.join(",", getServerAddresses())));
-    arguments.addAll(settings.serverArguments());
-    return Processes.buildJavaCommand(settings.serverJvmOptions(), MAIN_CLASS, arguments);
-  }
-
-  private static boolean isReady(NodeProcess process, SimulatorAdmin admin) {
-    ClusterLayout.Node node = process.getNode();
-    if (node.role() == NodeRole.STORAGE) {
-      return admin.isReady(node.index());
-    }
-    try {
-      HttpURLConnection connection =
-          (HttpURLConnection)
-              URI.create(node.formatHttpEndpoint() + "/readyz")
-                  .toURL()
-                  .openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
-      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
-      try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-      } finally {
-        connection.disconnect();
-      }
-    } catch (IOException e) {
-      return false;
-    }
+    return node.startProcess(NodeCommands.buildCommand(layout, node), getEnvironment());
   }
 
   private List<NodeProcess> selectNodes(NodeRole role) {

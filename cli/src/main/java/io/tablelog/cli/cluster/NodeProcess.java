@@ -2,10 +2,14 @@ package io.tablelog.cli.cluster;
 
 import com.google.common.hash.Hashing;
 import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.simulator.SimulatorAdmin;
 import java.io.File;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +25,7 @@ final class NodeProcess {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(10);
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final int PROBE_TIMEOUT_MILLIS = 5_000;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
@@ -138,6 +143,28 @@ final class NodeProcess {
       socket.connect(
           new InetSocketAddress(ClusterLayout.HOST, node.port()), CONNECT_TIMEOUT_MILLIS);
       return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  boolean isReady(SimulatorAdmin admin) {
+    if (node.role() == NodeRole.STORAGE) {
+      return admin.isReady(node.index());
+    }
+    try {
+      HttpURLConnection connection =
+          (HttpURLConnection)
+              URI.create(node.formatHttpEndpoint() + "/readyz")
+                  .toURL()
+                  .openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      try {
+        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+      } finally {
+        connection.disconnect();
+      }
     } catch (IOException e) {
       return false;
     }

@@ -90,17 +90,17 @@ final class Round {
     if (commit == null) {
       return Postponed.NEEDS_PREPARATION;
     }
-    Decision obstacle = checkBatch(pending);
-    if (obstacle == null) {
-      obstacle = checkRules(commit);
+    Decision nonAcceptance = checkBatch(pending);
+    if (nonAcceptance == null) {
+      nonAcceptance = checkRules(commit);
     }
-    if (obstacle == null && HistoryChecker.isNeeded(commit)) {
-      obstacle = checkConflicts(commit.readSet(), pending.historyCheck);
+    if (nonAcceptance == null && HistoryChecker.isNeeded(commit)) {
+      nonAcceptance = checkConflicts(commit.readSet(), pending.historyCheck);
     }
-    if (obstacle == null) {
-      obstacle = checkReservations(commit);
+    if (nonAcceptance == null) {
+      nonAcceptance = checkReservations(commit);
     }
-    return obstacle != null ? obstacle : accept(commit.record());
+    return nonAcceptance != null ? nonAcceptance : accept(commit.record());
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
@@ -145,12 +145,12 @@ final class Round {
     }
     for (long sequence = checked.sequence() + 1; sequence <= state.getSequence(); sequence++) {
       LogFile file = log.findCached(sequence);
-      Decision obstacle =
+      Decision nonAcceptance =
           file == null
               ? Postponed.NEEDS_PREPARATION
               : checkEntries(readSet, file.getEntries(), Postponed.NEEDS_PREPARATION);
-      if (obstacle != null) {
-        return obstacle;
+      if (nonAcceptance != null) {
+        return nonAcceptance;
       }
     }
     return checkEntries(readSet, entries, Postponed.NEEDS_NEXT_ROUND);

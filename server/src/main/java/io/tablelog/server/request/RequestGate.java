@@ -147,7 +147,7 @@ public final class RequestGate {
 
     @Override
     public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-      return serve(
+      return serveRequest(
           "commit",
           request.getTable(),
           Right.getRequiredRight(request.getRecord()),
@@ -160,7 +160,7 @@ public final class RequestGate {
 
     @Override
     public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-      return serve(
+      return serveRequest(
           "check_conflicts",
           request.getTable(),
           Right.WRITE,
@@ -170,7 +170,7 @@ public final class RequestGate {
 
     @Override
     public CompletableFuture<ReadResponse> read(ReadRequest request) {
-      return serve(
+      return serveRequest(
           "read",
           request.getTable(),
           Right.READ,
@@ -189,7 +189,7 @@ public final class RequestGate {
 
     @Override
     public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-      return serve(
+      return serveRequest(
           "read_changes",
           request.getTable(),
           Right.READ,
@@ -221,7 +221,7 @@ public final class RequestGate {
               });
     }
 
-    private <R> CompletableFuture<R> serve(
+    private <R> CompletableFuture<R> serveRequest(
         String method,
         String table,
         Right right,

@@ -151,10 +151,11 @@ public final class RpcListener {
       String clientWarehouse =
           warehouseHeader == null ? warehouse : new String(warehouseHeader, StandardCharsets.UTF_8);
       if (caller.isEmpty()) {
-        listener.refuse(ServiceException.Code.PERMISSION_DENIED, "The token is missing or unknown");
+        listener.refuseCall(
+            ServiceException.Code.PERMISSION_DENIED, "The token is missing or unknown");
       } else if (!clientWarehouse.equals(warehouse)) {
         // Not INVALID_REQUEST, which would promise that no other server accepts a copy.
-        listener.refuse(
+        listener.refuseCall(
             ServiceException.Code.PERMISSION_DENIED,
             "The server has the warehouse %s, but the client has %s"
                 .formatted(warehouse, clientWarehouse));

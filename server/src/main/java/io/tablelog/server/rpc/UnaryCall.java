@@ -38,7 +38,7 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   }
 
   /** Refuses the call before the engines see it. */
-  void refuse(ServiceException.Code code, String message) {
+  void refuseCall(ServiceException.Code code, String message) {
     if (!answered.get()) {
       metrics.recordFailure("transport", code);
       sendFailure(new ServiceException(code, message));
@@ -73,7 +73,7 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   @Override
   public void onHalfClose() {
     if (!received) {
-      refuse(ServiceException.Code.INVALID_REQUEST, "The call has no request message");
+      refuseCall(ServiceException.Code.INVALID_REQUEST, "The call has no request message");
     }
   }
 
@@ -85,7 +85,7 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   }
 
   private void refuseForMemory() {
-    refuse(ServiceException.Code.OVERLOADED, "The server's message buffers are full");
+    refuseCall(ServiceException.Code.OVERLOADED, "The server's message buffers are full");
   }
 
   private void sendResponse(R response) {
