@@ -1,0 +1,55 @@
+# Review against the specifications
+
+This is a model-made review, by a model that wrote none of the reviewed code. It compares the code's
+assumptions with the S3 API, gRPC, the Parquet format, Spark's DataSource V2 and Flink's Sink V2, and
+reads core's commit, head, checkpoint and cleanup packages against `docs/format.md`. The sources were
+excerpts of the S3 API reference, the public issues named below, and the reviewer's own knowledge of the
+other interfaces. Nothing ran against Amazon S3. The Iceberg REST catalog is not covered.
+
+## Fixed
+
+| Area | Mismatch | Effect | Test |
+|---|---|---|---|
+| Parquet | Several writers declare the numeric order for decimals in byte arrays, but compare bytes (apache/arrow#42906, ClickHouse/ClickHouse#83754, apache/arrow-rs#10860, parquet-go/parquet-go#592). | A scan or conflict check could skip an imported file with matching rows. Such bounds are now used only from parquet-java, DuckDB and Arrow C++ 4 or later. | `FooterStatisticsTest` |
+| Parquet | Spark 2 wrote old dates in the Julian calendar, and says so only in the footer's metadata. | An imported `0001-01-01` was read as another day. Import now refuses the file. | `ImportTest` |
+| Import | The logs of Hudi and of Spark's file sink are hidden directories, which import skipped. | Superseded and uncommitted files became rows. Import now refuses the directory. | `ImportTest` |
+| S3 | A write's 200 can have an error as its body. S3 documents it for multipart completion and copies. | Completion handled it, but retried a lost upload for 30 s and then failed. A PUT would have counted as stored. | `S3FailureTest` |
+| S3 | Whitespace can precede the XML declaration of a slow completion (minio/minio-py#792). | The response did not parse. | `S3FailureTest` |
+| S3 | 307 and `KMS.ThrottlingException` are transient. | They failed the operation. | `S3FailureTest` |
+| S3 | The wrong region gives 301 or 400, with the right one in a header. A HEAD has no body. | The error was "HTTP 301". It now names the region. | `S3FailureTest` |
+| S3 | The workaround for MinIO's 412 also closed connections to Amazon S3. | A TLS handshake after each lost race. | None: it needs Amazon's host names. |
+| gRPC | A call inherits the deadline and cancellation of the thread's `Context`. | Inside an application's own gRPC handler, a cancelled request counted as a server failure. | `TableServerTest` |
+| Flink | A writer kept one lease for its whole life. | Cleanup deleted none of a running job's files, even after compaction or a delete. | `LeaseRotationTest` |
+
+## Read without finding a mismatch
+
+| Area | Assumptions |
+|---|---|
+| S3 | The signer's settings for S3 (no second encoding, no path normalization, a payload hash); virtual-host and path addressing; 403 and a missing bucket never read as absence; 409 as an unknown outcome; `Content-MD5` and per-key errors of DeleteObjects; URL-encoded keys, continuation tokens and empty truncated pages; part sizes and counts; 416 and an ignored range |
+| Parquet | Deprecated minima only where the signed order is the true one; column orders; unsigned integers; NaN and signed zeros; truncated bounds; absent null counts; INT96; the legacy forms of lists and maps |
+| gRPC | Keep-alive intervals on both sides; message and trailer sizes; transport statuses never read as a refusal; one thread at a time on a server call |
+| Spark | Pushed predicates are evaluated again; three-valued logic under NOT and IN; runtime filters of row-level operations; one attempt for each task; replayed epochs; offsets that depend only on the log |
+| Flink | Committables arrive before their barrier, also with unaligned checkpoints; aborted checkpoints; replay after a restore; the end of the input |
+| core | The order of the checks; refusals only on a confirmed head; read-back after 412; shared head probes; decisions before deletions; restores against retention |
+
+## Left as it is
+
+- DuckDB and Spark skip row groups by the footer's bounds themselves, so a filter on a decimal with
+  wrong bounds can still miss rows inside such a file. A compaction rewrites the file with true bounds.
+- The legacy calendar is detected only in top-level columns that have bounds, so not in INT96.
+- Import cannot tell that a directory is the data directory of an Iceberg table, or one partition of a
+  Delta or Hudi table.
+- The S3 client does not correct its clock as the SDK's does. S3 refuses a signature that is 15 minutes off.
+- Downloads, and uploads over 4 MiB, are not hedged. One that meets a paused endpoint waits for the timeout.
+
+## Retention as a table property
+
+Retention was an option of each pass, so the shortest one that anybody used won, and a server with
+defaults could expire a table's 30 days after 7.
+
+| Option | Problem |
+|---|---|
+| The property overrides every option | `cleanup --retention 90d` would delete more than it asked for. |
+| Any option overrides the property | One server's flag would still expire every table. |
+| The commit loop checks `retain` against the property | The loop has no trusted clock. |
+| Chosen: the property is the default and the minimum, and a server's option applies only without it | A pass that is running when the property grows still uses the old value. A dropped table has no property. |
