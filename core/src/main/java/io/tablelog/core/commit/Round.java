@@ -90,17 +90,17 @@ final class Round {
     if (commit == null) {
       return Postponed.NEEDS_PREPARATION;
     }
-    Decision nonAcceptance = checkBatch(pending);
-    if (nonAcceptance == null) {
-      nonAcceptance = checkRules(commit);
+    Decision earlyDecision = checkBatch(pending);
+    if (earlyDecision == null) {
+      earlyDecision = checkRules(commit);
     }
-    if (nonAcceptance == null && HistoryChecker.isNeeded(commit)) {
-      nonAcceptance = checkConflicts(commit.readSet(), pending.historyCheck);
+    if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
+      earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
     }
-    if (nonAcceptance == null) {
-      nonAcceptance = checkReservations(commit);
+    if (earlyDecision == null) {
+      earlyDecision = checkReservations(commit);
     }
-    return nonAcceptance != null ? nonAcceptance : accept(commit.record());
+    return earlyDecision != null ? earlyDecision : accept(commit.record());
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
@@ -145,12 +145,12 @@ final class Round {
     }
     for (long sequence = checked.sequence() + 1; sequence <= state.getSequence(); sequence++) {
       LogFile file = log.findCached(sequence);
-      Decision nonAcceptance =
+      Decision earlyDecision =
           file == null
               ? Postponed.NEEDS_PREPARATION
               : checkEntries(readSet, file.getEntries(), Postponed.NEEDS_PREPARATION);
-      if (nonAcceptance != null) {
-        return nonAcceptance;
+      if (earlyDecision != null) {
+        return earlyDecision;
       }
     }
     return checkEntries(readSet, entries, Postponed.NEEDS_NEXT_ROUND);

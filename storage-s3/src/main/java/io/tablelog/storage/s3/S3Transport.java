@@ -9,11 +9,13 @@ import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.http.NoHttpResponseException;
 import org.apache.http.conn.socket.PlainConnectionSocketFactory;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -106,7 +108,11 @@ final class S3Transport implements AutoCloseable {
         return response;
       } catch (IOException | IllegalStateException | RejectedExecutionException e) {
         String message =
-            "%s failed at %s: %s".formatted(requestName, endpoint.getBucketUri().getAuthority(), e);
+            "%s failed at %s: %s"
+                .formatted(
+                    requestName,
+                    endpoint.getBucketUri().getAuthority(),
+                    Objects.requireNonNullElse(e.getMessage(), e.toString()));
         lastFailure = Optional.of(message);
         if (attempt == MAX_SEND_ATTEMPTS || !canResend(request, e)) {
           throw new StorageException(message, !timeoutScheduler.isShutdown(), e);
@@ -152,11 +158,23 @@ final class S3Transport implements AutoCloseable {
     // The socket timeout covers reads only; a write to a paused peer would block forever.
     long timeoutMillis =
         settings.requestTimeout().toMillis() + request.body().length / MIN_UPLOAD_BYTES_PER_MILLI;
+    AtomicBoolean timedOut = new AtomicBoolean();
     Future<?> abortTask =
-        timeoutScheduler.schedule(call::abort, timeoutMillis, TimeUnit.MILLISECONDS);
+        timeoutScheduler.schedule(
+            () -> {
+              timedOut.set(true);
+              call.abort();
+            },
+            timeoutMillis,
+            TimeUnit.MILLISECONDS);
     HttpExecuteResponse response;
     try {
       response = call.call();
+    } catch (IOException e) {
+      // An aborted call reports only a closed socket.
+      throw timedOut.get()
+          ? new IOException("The request timed out after " + timeoutMillis + " ms", e)
+          : e;
     } finally {
       abortTask.cancel(false);
     }

@@ -65,6 +65,7 @@ class S3FailureTest {
         new S3ObjectStore(settings.withRequestTimeout(Duration.ofMillis(200)), "bucket")) {
       assertThat(store.createIfAbsent("key", new byte[byteCount]).join())
           .isEqualTo(CreateResult.UNKNOWN);
+      assertThat(store.findLastFailure()).get().asString().contains("timed out");
     }
   }
 
