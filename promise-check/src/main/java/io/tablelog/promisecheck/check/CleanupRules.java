@@ -99,18 +99,27 @@ record CleanupRules(
         checkExpiry(call, read.version());
       } else if (request instanceof Restore restore) {
         checkExpiry(call, restore.version());
-      } else if (!request.equals(new RunTask(Task.PREPARE)) && !(request instanceof ReadChanges)) {
+      } else if (request.equals(new RunTask(Task.PREPARE))) {
+        violations.checkRule(
+            Rule.PINNED_FILE,
+            outlastsLease(call),
+            "A transaction lost its read version before its lease could expire",
+            call);
+      } else if (!(request instanceof ReadChanges)) {
         checkExpiry(call, observed.getHighestBefore(getReadNanos(call)));
       }
     } else if (call.hasOutcome(Outcome.LEASE_CLOSED) && ownsLease(request)) {
-      long ageNanos = call.endNanos() - getReadNanos(call);
       violations.checkRule(
           Rule.LEASE_TIMEOUT,
-          ageNanos + CLOCK_TOLERANCE_NANOS
-              >= TimeUnit.MILLISECONDS.toNanos(summary.leaseTimeoutMillis()),
+          outlastsLease(call),
           "The transaction's lease closed before its timeout",
           call);
     }
+  }
+
+  private boolean outlastsLease(Call call) {
+    return call.endNanos() - getReadNanos(call) + CLOCK_TOLERANCE_NANOS
+        >= TimeUnit.MILLISECONDS.toNanos(summary.leaseTimeoutMillis());
   }
 
   /** Appends use a lease that is older than the call. */

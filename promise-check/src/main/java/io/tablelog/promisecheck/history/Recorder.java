@@ -34,6 +34,13 @@ public final class Recorder implements AutoCloseable {
     return response;
   }
 
+  /** Records a call that began at {@code startNanos} and has just ended. */
+  public void recordEndedCall(Request request, long startNanos, Response response) {
+    writeCall(
+        new Call(
+            process, lastId.incrementAndGet(), startNanos, System.nanoTime(), request, response));
+  }
+
   private synchronized void writeCall(Call call) {
     try {
       output.write((History.JSON.writeValueAsString(call) + "\n").getBytes(StandardCharsets.UTF_8));

@@ -10,8 +10,6 @@ import io.tablelog.client.TableUnavailableException;
 import io.tablelog.data.DataEngine;
 import io.tablelog.promisecheck.history.Outcome;
 import io.tablelog.promisecheck.history.Recorder;
-import io.tablelog.promisecheck.history.Request.RunTask;
-import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -136,10 +134,11 @@ public final class ClientProcess implements Callable<Integer> {
   }
 
   private static Response runOperation(Session session, Operation operation, Random random) {
+    long startNanos = System.nanoTime();
     try {
       return operation.runStep(random);
     } catch (RuntimeException e) {
-      return session.recordCall(new RunTask(Task.PREPARE), () -> Conversions.toResponse(e));
+      return session.recordFailure(startNanos, e);
     } catch (IOException | SQLException | InterruptedException e) {
       throw new IllegalStateException("The client failed outside the product", e);
     }

@@ -6,6 +6,8 @@ import io.tablelog.data.DataEngine;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Recorder;
 import io.tablelog.promisecheck.history.Request;
+import io.tablelog.promisecheck.history.Request.RunTask;
+import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,13 @@ final class Session {
               }
             });
     highestVersion.accumulateAndGet(response.version(), Math::max);
+    return response;
+  }
+
+  /** Records that a step outside a recorded call failed, in an operation that began earlier. */
+  Response recordFailure(long startNanos, RuntimeException failure) {
+    Response response = Conversions.toResponse(failure);
+    recorder.recordEndedCall(new RunTask(Task.PREPARE), startNanos, response);
     return response;
   }
 

@@ -32,6 +32,8 @@ import io.tablelog.promisecheck.history.Request.ReadChanges;
 import io.tablelog.promisecheck.history.Request.ReadMode;
 import io.tablelog.promisecheck.history.Request.ReadSet;
 import io.tablelog.promisecheck.history.Request.Restore;
+import io.tablelog.promisecheck.history.Request.RunTask;
+import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import io.tablelog.promisecheck.history.Row;
 import java.util.List;
@@ -291,6 +293,10 @@ class HistoryCheckerTest {
               "an append that a new column refuses",
               Rule.JUSTIFIED_CONFLICT,
               history -> history.addFailure(70, NEW_APPEND, Outcome.SCHEMA_CHANGED)),
+          new Anomaly(
+              "a file that a new transaction cannot read",
+              Rule.PINNED_FILE,
+              history -> history.addFailure(70, new RunTask(Task.PREPARE), Outcome.FILE_MISSING)),
           new Anomaly(
               "an orphan that stays",
               Rule.NO_GARBAGE,
