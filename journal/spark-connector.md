@@ -48,7 +48,9 @@ engine-independent `RewriteLoop`.
   large. The inserted files start as the source files, and a round rewrites only those with newly matched
   keys. They start over only when a concurrent commit removes a matched file.
 
-In the fault test the merge committed in 4 rounds, beside four streams that append its keys.
+In the fault test the merge committed in 4 rounds, beside four streams that append its keys. In one run on a local
+directory with 6 threads, a merge of 6 million rows into 20 million took 24 s and 4 rounds. A writer that kept
+appending its keys waited at most 1.7 s.
 
 ## Batch ids in SQL
 

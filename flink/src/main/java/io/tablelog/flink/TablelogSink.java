@@ -132,7 +132,7 @@ public final class TablelogSink
       return this;
     }
 
-    /** Sets the timeout of the writers' leases. The job survives a downtime of two thirds of it. */
+    /** Sets the timeout of the writers' leases. The job survives a downtime of half of it. */
     public Builder setLeaseTimeout(Duration timeout) {
       checkArgument(
           timeout.compareTo(Duration.ZERO) > 0, "leaseTimeout=%s must be positive", timeout);
