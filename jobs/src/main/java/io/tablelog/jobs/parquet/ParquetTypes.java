@@ -72,7 +72,8 @@ public final class ParquetTypes {
         switch (converted) {
           case UTF8, ENUM, JSON -> PrimitiveType.STRING;
           case INT_8, INT_16, INT_32, UINT_8, UINT_16 -> PrimitiveType.INT;
-          case INT_64, UINT_32 -> PrimitiveType.BIGINT;
+          // UINT_32 is missing because Iceberg's readers return its upper half as negative.
+          case INT_64 -> PrimitiveType.BIGINT;
           case DATE -> PrimitiveType.DATE;
           case TIMESTAMP_MILLIS, TIMESTAMP_MICROS ->
               logical != null

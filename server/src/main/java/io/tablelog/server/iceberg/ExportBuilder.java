@@ -2,6 +2,7 @@ package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,6 +14,7 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
@@ -177,8 +179,16 @@ final class ExportBuilder {
         version.getVersion(),
         fileCount,
         version.getFileCount());
+    TableHeader header =
+        engine.runAtVersion(version.getVersion(), state -> completedFuture(state.header())).join();
     TableMetadata metadata =
-        SnapshotWriter.write(version, engine.getStore().getLocation(""), layout, manifests, files);
+        SnapshotWriter.write(
+            version,
+            header.getImportLocationsCount() > 0,
+            engine.getStore().getLocation(""),
+            layout,
+            manifests,
+            files);
     String response =
         LoadTableResponseParser.toJson(
             LoadTableResponse.builder().withTableMetadata(metadata).build());

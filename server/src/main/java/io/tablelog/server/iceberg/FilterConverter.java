@@ -3,13 +3,18 @@ package io.tablelog.server.iceberg;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.util.List;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionVisitors;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 
 /**
@@ -18,15 +23,43 @@ import org.apache.iceberg.util.ByteBuffers;
  */
 final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predicate> {
   private final Schema schema;
+  private final boolean caseSensitive;
 
-  private FilterConverter(Schema schema) {
+  private FilterConverter(Schema schema, boolean caseSensitive) {
     this.schema = schema;
+    this.caseSensitive = caseSensitive;
   }
 
   static Predicate convert(Expression filter, Schema schema, boolean caseSensitive) {
-    Expression bound =
-        Binder.bind(schema.asStruct(), Expressions.rewriteNot(filter), caseSensitive);
-    return ExpressionVisitors.visit(bound, new FilterConverter(schema));
+    return ExpressionVisitors.visit(
+        Expressions.rewriteNot(filter), new FilterConverter(schema, caseSensitive));
+  }
+
+  @Override
+  public <T> Predicate predicate(UnboundPredicate<T> term) {
+    String name = term.ref().name();
+    Types.NestedField column =
+        caseSensitive
+            ? schema.asStruct().field(name)
+            : schema.asStruct().caseInsensitiveField(name);
+    if (column == null) {
+      return alwaysTrue();
+    }
+    // pyiceberg sends an instant as its time in UTC, without an offset.
+    List<Type> literalTypes =
+        column.type().equals(Types.TimestampType.withZone())
+            ? List.of(column.type(), Types.TimestampType.withoutZone())
+            : List.of(column.type());
+    for (Type type : literalTypes) {
+      try {
+        Types.StructType struct =
+            Types.StructType.of(Types.NestedField.optional(column.fieldId(), name, type));
+        return ExpressionVisitors.visit(term.bind(struct, true), this);
+      } catch (ValidationException | DateTimeException mismatch) {
+        // A literal's JSON form does not always give its type. The client applies the whole filter.
+      }
+    }
+    return alwaysTrue();
   }
 
   @Override
@@ -52,7 +85,6 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
   @Override
   public <T> Predicate predicate(BoundPredicate<T> term) {
     if (!(term.term() instanceof BoundReference<T> reference)
-        || schema.asStruct().field(reference.fieldId()) == null
         || !reference.type().isPrimitiveType()) {
       return alwaysTrue();
     }

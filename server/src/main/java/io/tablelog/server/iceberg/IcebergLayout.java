@@ -1,9 +1,12 @@
 package io.tablelog.server.iceberg;
 
+import static io.tablelog.core.schema.Schema.ROOT_ID;
+
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
@@ -13,9 +16,11 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -23,11 +28,14 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
 /** One table definition in Iceberg's terms, with the same field ids. Immutable. */
@@ -70,9 +78,22 @@ final class IcebergLayout {
                 });
   }
 
-  /** Returns how readers find the columns of imported files, which have no field ids. */
-  NameMapping createNameMapping() {
-    return NameMapping.of(mapFields(definition.getSchema().getFields()));
+  /** Returns the Iceberg table's properties. */
+  Map<String, String> createProperties(boolean hasImports) {
+    Map<String, String> properties = new HashMap<>();
+    // Readers find the columns of imported files, which have no field ids, by this mapping.
+    properties.put(
+        TableProperties.DEFAULT_NAME_MAPPING,
+        NameMappingParser.toJson(
+            NameMapping.of(mapFields(ROOT_ID, definition.getSchema().getFields()))));
+    // If the export is registered in another catalog, that one must not delete data files.
+    properties.put(TableProperties.GC_ENABLED, "false");
+    // Spark's vectorized reader takes an imported file's milliseconds for microseconds.
+    if (hasImports
+        && TypeUtil.find(schema, type -> type.typeId() == Type.TypeID.TIMESTAMP) != null) {
+      properties.put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
+    }
+    return properties;
   }
 
   /** Returns the absolute location of {@code file}. An imported file's path already is one. */
@@ -87,8 +108,8 @@ final class IcebergLayout {
     PartitionData partition = new PartitionData(spec.partitionType());
     List<Field> partitionFields = definition.getPartitionFields();
     return file -> {
+      Partition values = file.getPartition();
       if (!partitionFields.isEmpty()) {
-        Partition values = file.getPartition();
         for (int index = 0; index < partitionFields.size(); index++) {
           Value value = values.getValue(index);
           partition.set(
@@ -99,12 +120,12 @@ final class IcebergLayout {
       return builder
           .withPath(getLocation(file))
           .withFileSizeInBytes(file.getByteCount())
-          .withMetrics(convertStatistics(file))
+          .withMetrics(convertStatistics(file, values))
           .build();
     };
   }
 
-  private Metrics convertStatistics(DataFile file) {
+  private Metrics convertStatistics(DataFile file, Partition partition) {
     Map<Integer, Long> valueCounts = new HashMap<>();
     Map<Integer, Long> nullCounts = new HashMap<>();
     Map<Integer, Long> nanCounts = new HashMap<>();
@@ -112,9 +133,7 @@ final class IcebergLayout {
     Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
     for (ColumnStatistics column : file.getStatistics()) {
       Field field = definition.getSchema().findField(column.fieldId()).orElse(null);
-      if (field == null
-          || definition.getSchema().getParentId(field.id())
-              != io.tablelog.core.schema.Schema.ROOT_ID) {
+      if (field == null || definition.getSchema().getParentId(field.id()) != ROOT_ID) {
         continue;
       }
       valueCounts.put(field.id(), file.getRowCount());
@@ -136,6 +155,14 @@ final class IcebergLayout {
             Conversions.toByteBuffer(type, convertLowerBound(field, column.lowerBound())));
         upperBounds.put(
             field.id(), Conversions.toByteBuffer(type, convertValue(field, column.upperBound())));
+      }
+    }
+    // Iceberg orders a null partition value first, so Trino would return it for "less than".
+    List<Integer> partitionFieldIds = definition.getPartitionFieldIds();
+    for (int index = 0; index < partitionFieldIds.size(); index++) {
+      if (partition.getValue(index) == null) {
+        valueCounts.put(partitionFieldIds.get(index), file.getRowCount());
+        nullCounts.put(partitionFieldIds.get(index), file.getRowCount());
       }
     }
     return new Metrics(
@@ -163,18 +190,28 @@ final class IcebergLayout {
     };
   }
 
-  private MappedFields mapFields(List<Field> fields) {
-    return MappedFields.of(
-        fields.stream()
-            .map(
-                field ->
-                    field.type().getChildren().isEmpty()
-                        ? MappedField.of(field.id(), definition.getImportedNames(field.id()))
-                        : MappedField.of(
-                            field.id(),
-                            definition.getImportedNames(field.id()),
-                            mapFields(field.type().getChildren())))
-            .toList());
+  private MappedFields mapFields(int parentId, List<Field> fields) {
+    List<MappedField> mapped = new ArrayList<>();
+    for (Field field : fields) {
+      List<String> names = definition.getImportedNames(field.id());
+      List<Field> children = field.type().getChildren();
+      mapped.add(
+          children.isEmpty()
+              ? MappedField.of(field.id(), names)
+              : MappedField.of(field.id(), names, mapFields(field.id(), children)));
+    }
+    // pyiceberg refuses a file with a column that the mapping lacks, so dropped ones stay in it.
+    Map<Integer, List<String>> droppedNames = new TreeMap<>();
+    for (RetiredNameProto retired : definition.toProto().getRetiredNamesList()) {
+      if (retired.getParentFieldId() == parentId
+          && schema.findField(retired.getFieldId()) == null) {
+        droppedNames
+            .computeIfAbsent(retired.getFieldId(), id -> new ArrayList<>())
+            .add(retired.getName());
+      }
+    }
+    droppedNames.forEach((fieldId, names) -> mapped.add(MappedField.of(fieldId, names)));
+    return MappedFields.of(mapped);
   }
 
   private static List<Types.NestedField> convertFields(List<Field> fields) {

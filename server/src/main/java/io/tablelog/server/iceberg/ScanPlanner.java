@@ -9,8 +9,6 @@ import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
@@ -18,12 +16,10 @@ import io.tablelog.core.schema.TableDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.DateTimeException;
 import java.util.Base64;
 import java.util.concurrent.Semaphore;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -84,7 +80,10 @@ final class ScanPlanner {
         .setResumeToken(
             ByteString.copyFrom(Base64.getDecoder().decode(scan.path(RESUME_TOKEN).asText())))
         .setPredicate(
-            convertFilter(filter, layout, scan.path("case-sensitive").asBoolean(true))
+            FilterConverter.convert(
+                    ExpressionParser.fromJson(filter.toString()),
+                    layout.getSchema(),
+                    scan.path("case-sensitive").asBoolean(true))
                 .bind(layout.getDefinition().getSchema())
                 .toProto());
     ReadResponse page = engine.read(request.build()).join();
@@ -121,17 +120,6 @@ final class ScanPlanner {
       permits.release();
     }
     return output.toByteArray();
-  }
-
-  private static Predicate convertFilter(
-      JsonNode filter, IcebergLayout layout, boolean caseSensitive) {
-    try {
-      return FilterConverter.convert(
-          ExpressionParser.fromJson(filter.toString()), layout.getSchema(), caseSensitive);
-    } catch (ValidationException | DateTimeException unbound) {
-      // A literal's JSON form does not always give its type. The client applies the whole filter.
-      return Predicates.alwaysTrue();
-    }
   }
 
   private static void writeTask(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tablelog.core.message.ReadResponse;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
@@ -13,10 +12,8 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
-import org.apache.iceberg.mapping.NameMappingParser;
 
 /** Writes the manifest list and the metadata of an Iceberg table that has one snapshot. */
 final class SnapshotWriter implements TableOperations {
@@ -35,13 +32,16 @@ final class SnapshotWriter implements TableOperations {
   /** Returns the metadata of {@code version}, whose number is the snapshot id. */
   static TableMetadata write(
       ReadResponse version,
+      boolean hasImports,
       String tableLocation,
       IcebergLayout layout,
       List<Manifest> manifests,
       ExportFiles files) {
     SnapshotWriter writer =
         new SnapshotWriter(
-            files, version.getVersion(), createEmptyMetadata(version, tableLocation, layout));
+            files,
+            version.getVersion(),
+            createEmptyMetadata(version, hasImports, tableLocation, layout));
     AppendFiles append = new BaseTable(writer, tableLocation, report -> {}).newFastAppend();
     manifests.forEach(manifest -> append.appendManifest(manifest.file()));
     append.commit();
@@ -52,7 +52,7 @@ final class SnapshotWriter implements TableOperations {
   }
 
   private static TableMetadata createEmptyMetadata(
-      ReadResponse version, String tableLocation, IcebergLayout layout) {
+      ReadResponse version, boolean hasImports, String tableLocation, IcebergLayout layout) {
     return TableMetadata.buildFromEmpty(FORMAT_VERSION)
         .assignUUID(
             UUID.nameUUIDFromBytes((tableLocation + "#" + version.getIncarnation()).getBytes(UTF_8))
@@ -61,14 +61,7 @@ final class SnapshotWriter implements TableOperations {
         .setCurrentSchema(layout.getSchema(), layout.getDefinition().getLastFieldId())
         .setDefaultPartitionSpec(layout.getSpec())
         .setDefaultSortOrder(SortOrder.unsorted())
-        .setProperties(
-            Map.of(
-                TableProperties.DEFAULT_NAME_MAPPING,
-                NameMappingParser.toJson(layout.createNameMapping()),
-                // If the export is registered in another catalog, that one must not delete data
-                // files.
-                TableProperties.GC_ENABLED,
-                "false"))
+        .setProperties(layout.createProperties(hasImports))
         .discardChanges()
         .build();
   }
