@@ -113,6 +113,7 @@ class ImportTest extends WarehouseTest {
           p=1/0.parquet | SELECT 1::BIGINT AS id | has type bigint, expected int
           p=1/0.parquet | SELECT NULL::INT AS id | may contain nulls
           p=1/0.parquet | SELECT 1 AS id, TIMESTAMP_NS '2024-01-01' AS ts | NANOS
+          p=1/0.parquet | SELECT 1 AS id, 1::UINTEGER AS ts | which a table file cannot have
           p=1/0.parquet | SELECT 1 AS id, 2 AS p | differ from the directory value
           p=x/0.parquet | SELECT 1 AS id | does not fit column p
           q=1/0.parquet | SELECT 1 AS id | not partitioned by 'q'
