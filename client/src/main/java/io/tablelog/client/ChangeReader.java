@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.ChangesRequest;
@@ -17,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Reads the entries of a table, and loads their staged file lists. */
+/**
+ * Reads the entries of the handle's incarnation, and loads their staged file lists. A drop lists no
+ * removed files, so a consumer that read across one would keep the dropped rows.
+ */
 final class ChangeReader {
   /** A page of changes ends once its entries list this many files, which bounds its memory. */
   private static final int PAGE_FILE_COUNT = 200_000;
@@ -80,8 +84,7 @@ final class ChangeReader {
   static boolean hasEffect(Change change) {
     return !change.addedFiles().isEmpty()
         || !change.removedFiles().isEmpty()
-        || change.entry().definition().isPresent()
-        || change.entry().kind() == HistoryEntry.Kind.DROP;
+        || change.entry().definition().isPresent();
   }
 
   private CompletableFuture<ChangesResponse> readEntries(
@@ -91,19 +94,58 @@ final class ChangeReader {
         "afterVersion=%s must be from 0 to throughVersion=%s",
         afterVersion,
         throughVersion);
-    if (afterVersion == throughVersion) {
+    long startVersion = resolveStartVersion(afterVersion, throughVersion);
+    if (startVersion == throughVersion) {
       return completedFuture(
           ChangesResponse.newBuilder().setThroughVersion(throughVersion).build());
     }
     ChangesRequest.Builder request =
         ChangesRequest.newBuilder()
             .setTable(session.getName())
-            .setAfterVersion(afterVersion)
+            .setAfterVersion(startVersion)
             .setThroughVersion(throughVersion);
     if (!predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
       request.setPredicate(predicate.toProto());
     }
-    return session.getService().readChanges(request.build());
+    return session.getService().readChanges(request.build()).thenApply(this::truncateAtDrop);
+  }
+
+  /** Maps {@code afterVersion=0} to the version before the handle's create entry. */
+  private long resolveStartVersion(long afterVersion, long throughVersion) {
+    long versionBeforeCreate = session.getIncarnation() - 1;
+    long startVersion =
+        afterVersion == 0 && throughVersion > 0 ? versionBeforeCreate : afterVersion;
+    if (throughVersion > 0 && Math.min(startVersion, throughVersion) < versionBeforeCreate) {
+      throw new VersionUnavailableException(
+          ("Table %s was dropped and created again in version %d, so the versions after %d through"
+                  + " %d include those of a dropped table; discard the state derived from it, and"
+                  + " read from version 0")
+              .formatted(
+                  session.getName(), session.getIncarnation(), afterVersion, throughVersion));
+    }
+    return startVersion;
+  }
+
+  /** Ends the page before the drop of the handle's incarnation, or fails if nothing precedes it. */
+  private ChangesResponse truncateAtDrop(ChangesResponse page) {
+    List<TimestampedEntry> entries =
+        page.getEntriesList().stream().takeWhile(this::belongsToIncarnation).toList();
+    if (entries.size() == page.getEntriesCount()) {
+      return page;
+    }
+    if (entries.isEmpty()) {
+      throw session.createDroppedException();
+    }
+    return ChangesResponse.newBuilder()
+        .addAllEntries(entries)
+        .setThroughVersion(entries.get(entries.size() - 1).getEntry().getVersion())
+        .build();
+  }
+
+  private boolean belongsToIncarnation(TimestampedEntry timestamped) {
+    Entry entry = timestamped.getEntry();
+    long incarnation = entry.hasCreate() ? entry.getVersion() : entry.getBatch().getIncarnation();
+    return incarnation == session.getIncarnation() && !entry.hasDrop();
   }
 
   private static List<TimestampedEntry> limitFileCount(List<TimestampedEntry> entries) {

@@ -147,7 +147,10 @@ public final class Table {
     return Blocking.awaitResult(table.findBatch(batch));
   }
 
-  /** Returns the commits in ({@code afterVersion}, {@code throughVersion}], a page at a time. */
+  /**
+   * Returns the commits in ({@code afterVersion}, {@code throughVersion}], a page at a time. The
+   * range is limited to this handle's incarnation, as in {@link #readChanges}.
+   */
   public Iterable<HistoryEntry> readHistory(long afterVersion, long throughVersion) {
     return iterateVersions(
         afterVersion, throughVersion, after -> table.readHistory(after, throughVersion));
@@ -157,6 +160,10 @@ public final class Table {
    * Returns the commits in ({@code afterVersion}, {@code throughVersion}], a page at a time, with
    * their files that may match {@code predicate}. Unless the predicate is always true, data changes
    * without such a file are omitted. To resume, pass the last version processed.
+   *
+   * <p>The feed never crosses a drop: {@code afterVersion=0} starts at this handle's create entry.
+   * Iteration throws {@link VersionUnavailableException} for a version of an earlier table of this
+   * name, and {@link TableNotFoundException} on reaching the drop of this table.
    */
   public Iterable<Change> readChanges(long afterVersion, long throughVersion, Predicate predicate) {
     return iterateVersions(

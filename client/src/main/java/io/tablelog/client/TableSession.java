@@ -226,9 +226,13 @@ final class TableSession {
               .formatted(getName(), getIncarnation(), response.getVersion()));
     }
     if (!response.getExists() || response.getIncarnation() != getIncarnation()) {
-      throw new TableNotFoundException(
-          "Table %s was dropped after this handle was loaded".formatted(getName()));
+      throw createDroppedException();
     }
+  }
+
+  TableNotFoundException createDroppedException() {
+    return new TableNotFoundException(
+        "Table %s was dropped after this handle was loaded".formatted(getName()));
   }
 
   private Snapshot createSnapshot(Described described) {

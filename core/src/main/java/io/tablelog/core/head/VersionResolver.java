@@ -134,10 +134,14 @@ public final class VersionResolver {
   private static void requireRetained(TableState head, long version) {
     long oldestVersion = Math.max(1, head.getHeader().getRetention().getVersion());
     if (version < oldestVersion || version > head.getVersion()) {
+      // Clients cannot read the versions of a dropped incarnation, even before they expire.
+      long oldestReadableVersion = Math.max(oldestVersion, head.getHeader().getIncarnation());
       throw new ServiceException(
           ServiceException.Code.VERSION_UNAVAILABLE,
-          "version=%d is not available; the retained versions are %d to %d"
-              .formatted(version, oldestVersion, head.getVersion()));
+          head.getHeader().hasDefinition()
+              ? "version=%d is not available; the retained versions are %d to %d"
+                  .formatted(version, oldestReadableVersion, head.getVersion())
+              : "version=%d is not available; the table does not exist".formatted(version));
     }
   }
 }
