@@ -20,6 +20,9 @@ import java.util.function.Consumer;
  * @param visitor gets each page, in any order and from any thread
  */
 record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInfo>> visitor) {
+  /** Four ranges. More make bursts of full pages that delay other requests to the store. */
+  private static final String BOUNDARY_DIGITS = "48c";
+
   CompletableFuture<Void> visitObjects() {
     return store
         .list(prefix, "")
@@ -36,8 +39,8 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
     String directory = lastKey.substring(0, lastKey.lastIndexOf('/') + 1);
     List<CompletableFuture<Void>> ranges = new ArrayList<>();
     String start = lastKey;
-    for (int digit = 1; digit < 16; digit++) {
-      String end = directory + Character.forDigit(digit, 16);
+    for (char digit : BOUNDARY_DIGITS.toCharArray()) {
+      String end = directory + digit;
       if (ObjectKeys.ORDER.compare(start, end) < 0) {
         ranges.add(Listings.visitRange(store, prefix, start, end, visitor));
         start = end;
