@@ -76,11 +76,24 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     for (String key : cluster.storage.listKeys(StoredTable.PREFIX)) {
       // A full sweep needs an intact manifest, and skips metadata that looks weeks old.
       boolean mayLeak =
-          (faults.hasDamagedCheckpoint() || faults.hasBackdatedObjects())
+          (faults.hasDamagedCheckpoint() || isBackdated(cluster, key))
               && key.startsWith("metadata/");
       loop.check(
           mayLeak || !protection.findProtector(key).isEmpty(), "progress: garbage remains", key);
     }
     loop.advanceTime(Duration.ZERO);
+  }
+
+  /** Returns whether the store stamped {@code key} while its clock was over 7 days behind. */
+  private boolean isBackdated(Cluster cluster, String key) {
+    return faults.hasBackdatedObjects()
+        && cluster
+            .storage
+            .objects
+            .head(StoredTable.PREFIX + key)
+            .join()
+            .orElseThrow()
+            .lastModified()
+            .isBefore(cluster.loop.getTrueTime().minus(Duration.ofDays(7)));
   }
 }
