@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  */
 record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInfo>> visitor) {
   /** Four ranges. More make bursts of full pages that delay other requests to the store. */
-  private static final String BOUNDARY_DIGITS = "48c";
+  private static final List<String> BOUNDARY_DIGITS = List.of("4", "8", "c");
 
   CompletableFuture<Void> visitObjects() {
     return store
@@ -39,7 +39,7 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
     String directory = lastKey.substring(0, lastKey.lastIndexOf('/') + 1);
     List<CompletableFuture<Void>> ranges = new ArrayList<>();
     String start = lastKey;
-    for (char digit : BOUNDARY_DIGITS.toCharArray()) {
+    for (String digit : BOUNDARY_DIGITS) {
       String end = directory + digit;
       if (ObjectKeys.ORDER.compare(start, end) < 0) {
         ranges.add(Listings.visitRange(store, prefix, start, end, visitor));
