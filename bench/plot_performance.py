@@ -8,14 +8,16 @@ import matplotlib.pyplot as plt
 
 DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
 RESULTS_DIRECTORY = DOCS_DIRECTORY / "results"
+WARMUP_S = 20
 
 
 def plot_ladder(axes, report_name, group_kind, label, color):
-    """Plots the latency of each client group against the rate that it achieved."""
+    """Plots latency against rate for the client groups whose calls all finished."""
     report = json.loads((RESULTS_DIRECTORY / f"{report_name}.json").read_text())
     summaries = [group["latency"] for group in report["groups"] if group["kind"] == group_kind]
+    summaries = [summary for summary in summaries if summary["failed_count"] == 0]
     for field, style in (("p50_ms", "o--"), ("p99_ms", "o-")):
-        points = [(summary["per_second"], summary[field]) for summary in summaries if summary[field]]
+        points = [(summary["per_second"], summary[field]) for summary in summaries]
         axes.plot(*zip(*points), style, color=color, markersize=4, label=f"{label}, {field[:3]}")
     axes.set(xscale="log", yscale="log", ylabel="latency (ms)")
     axes.grid(alpha=0.3, which="both")
@@ -36,7 +38,7 @@ def plot_load():
 def plot_failover():
     figure, axes = plt.subplots(figsize=(11, 3.6), layout="constrained")
     with open(RESULTS_DIRECTORY / "failover.csv", newline="") as series_file:
-        rows = [row for row in csv.DictReader(series_file) if row["kind"] == "append"]
+        rows = [row for row in csv.DictReader(series_file) if float(row["time_s"]) >= WARMUP_S]
     for field in ("max_ms", "p50_ms"):
         times = [float(row["time_s"]) for row in rows]
         axes.plot(times, [float(row[field] or "nan") for row in rows], label=field[:3])

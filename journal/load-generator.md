@@ -1,0 +1,58 @@
+# The load generator, and what it found
+
+## Problem
+
+At ten times the main job there are 23,000 clients, 60 million files and 600,000 plans to check, and the generator must not add to the
+latencies that it measures.
+
+## Design
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Clients are state machines on a few event loops. A paused client's timers are held. | A process or a thread per client | Does not fit one machine. The cost: clients share connections, a heap and its pauses. |
+| A plan is kept as a count and a sum of path hashes; a file as 20 bytes. | Stored file lists | 2,000 plans/s of about 900 files each. |
+| The change feed only orders the recorded attempts. | Acknowledgements alone | They do not show which attempt of a batch committed after a lost answer. |
+| Servers load the index before the clock starts. | A cold start at time 0 | Appends took up to 20 s for the first 25 s, past the warm-up. The cold start has its own measurement. |
+
+## Garbage collectors
+
+One run each on separate 8-core virtual machines, where page faults are slow: 300 commits/s with dashboards, then 10,000 commits/s. The
+machines differ and were noisy, so only the large differences mean anything.
+
+| Generator | Servers (G1) | p99 at 300/s (ms) | p50 at 10,000/s (ms) |
+|---|---|---|---|
+| ZGC | small pages | 3,180 | 7,795, with 16,625 unfinished |
+| G1, huge pages | small pages | 867 | 9,270 |
+| G1, huge pages | huge pages | 1,420 | 163 |
+| G1, huge pages, 3 GB pre-touched | huge pages | 3,262 | 4,457 |
+| Shenandoah, huge pages (chosen) | huge pages | 244 | 208 |
+| Shenandoah, pre-touched | huge pages, pre-touched | 367 | 329 |
+
+ZGC was the first choice and the worst. It also grew to its 34 GB limit before collecting, and with other work exhausted a 125 GB machine.
+
+For the server alone, p99 of `commit-peak.json` with all processes on 8 cores was 3.6 and 6.9 s with small pages; 0.47, 11.5, 4.6 and
+0.72 s with huge pages; and 5.4 s and a collapse with Shenandoah. The launcher enables huge pages for `server`, on this weak evidence. With
+the generator and storage on other machines, p99 was 0.29 s. Servers that `cluster up` and `bench` start do not get the option by default.
+
+## Faults found in the product
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| The preload slowed to about 3,000 commits/s. | Each commit skipped an upload number, so a lease's consumed ranges grew, and every commit copied them. | Allocate a staging upload on first use. | About 20,000 commits/s |
+| Append p99 of 2 to 4 s during cleanup | Bulk deletes blocked the simulator. | One consensus round per request. | With the generator's changes, 203 to 246 ms in four runs |
+| Cleanup deleted 75% of the garbage. | It listed a merge's 50,000 files page by page before it deleted anything. | List ranges in parallel, beside the deletions. | 100% |
+| A paused server cost 8.6 s. | The other server stalled for 300 ms under the added load, and every client fell back to direct mode. | Wait 3 s for silent servers. | 2.1 and 0.7 s. Two earlier runs without the change had 0.5 and 0.7 s, so the gain is not established. |
+| 1,000 tables caused 11,500 GETs/s and a collapse. | A read probed up to 32 log keys if the table had changed at all since the last read. | Widen only at 2 objects/s or more. | 51 to 30 GETs per commit on 200 tables; p99 170 ms on 1,000 |
+
+A wrong guess for the last one was the standby's polling: a higher threshold for it gave 51 to 44, and was not kept.
+
+## Remaining bottlenecks
+
+- **Ten times the load.** Appends stall for 10 to 29 s between 230 and 280 s, while the last merges commit and cleanup deletes 10 million
+  files. Plain requests to the single storage node then take up to 5.7 s. The cause was not isolated. One run of two did not recover.
+- **Overload does not degrade gracefully.** Past the capacity of a server or of the client process, throughput falls instead of levelling
+  off. Clients log the servers as silent first, so the fall back to direct mode is the suspect.
+- **Merges delay appends**, by garbage collection and processor time rather than by the commit loop, as far as the pauses show: G1's young
+  collections averaged 90 to 170 ms at 50 million files on a loaded host. Shenandoah on the servers gave no clear gain.
+- **Key lookups** over 50 million files appear to dominate a server's processor time.
+- **Aligned bursts** of 3,000 commits take 3.6 PUTs at the median.
