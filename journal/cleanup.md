@@ -49,8 +49,19 @@ Four changes went in together, so their separate gains are estimates from the re
 |---|---|
 | Listings get 256 threads of their own in the S3 client | 75 leases a second at 0.6 s each needed 45 threads, and had 32 |
 | A lease of plain appends skips the listing of its metadata prefix | half of all LIST requests |
-| A listing of several pages is split into 16 key ranges | a 50,000-file merge's lease takes 5 rounds instead of 50 |
+| A listing of several pages is split into key ranges | with four, a 50,000-file merge's lease takes 14 rounds instead of 50 |
 | Removed files are deleted beside the lease sweep, not after it | deletions no longer wait for the slowest listing |
 
 Afterwards, on 8-core machines, the ratio was 1.0 on `failover.json` (3,000 writers) and on `transactions.json`, whose passes fell
 from 26 s to 4 s.
+
+The first version used 16 ranges, and that cost more elsewhere than it gained. The leases of several merges close together, so
+about 80 full pages were requested at once, and the simulator stalled every other request. On `kobalt.json`, with everything on one
+8-core machine:
+
+| Ranges | Deleted ratio | Append p99 (ms) | p99 of one PUT (ms) |
+|---|---|---|---|
+| 16 | 1.0 | 1219, 1246, 316 | 713, 714, 258 |
+| 4 | 1.0 | 239, 292, 220, 221 | 151, 176, 145, 160 |
+
+The first three runs of each row used the same three machines, one row after the other.
