@@ -56,3 +56,23 @@ A wrong guess for the last one was the standby's polling: a higher threshold for
   collections averaged 90 to 170 ms at 50 million files on a loaded host. Shenandoah on the servers gave no clear gain.
 - **Key lookups** over 50 million files appear to dominate a server's processor time.
 - **Aligned bursts** of 3,000 commits take 3.6 PUTs at the median.
+
+## Runs of kobalt.json at earlier commits
+
+One 8-core machine unless stated; p50 / p99 in ms.
+
+| Commit | Append | PUT | Plan | GET p99 | Merge p50 / max | Append p99 during merges | Slowest append, server killed | Deleted |
+|---|---|---|---|---|---|---|---|---|
+| `dd6a274` | 101 / 316 | 62 / 258 | 37 / 135 | 169 | 629 / 769 | 309 | 304 | 100% |
+| | 110 / 1,219 | 66 / 713 | 42 / 581 | 456 | 699 / 2,440 | 1,197 | 1,173 | 100% |
+| | 106 / 1,246 | 64 / 714 | 40 / 443 | 512 | 644 / 4,909 | 2,722 | 2,293 | 100% |
+| `0726edd`, on an overloaded host | 108 / 444 | 64 / 199 | 42 / 271 | 170 | 1,009 / 2,078 | 656 | 1,308 | 100% |
+| | 111 / 551 | 66 / 369 | 43 / 366 | 296 | 1,736 / 2,292 | 653 | 726 | 100% |
+| A variant, not kept, with fewer concurrent listings in cleanup | 103 / 211 | 63 / 150 | 38 / 85 | 124 | 705 / 1,072 | 222 | 368 | 100% |
+| | 103 / 247 | 63 / 188 | 37 / 114 | 149 | 644 / 1,492 | 827 | 316 | 100% |
+| `68355cb`, with sequential listings | 103 / 246 | 63 / 160 | 38 / 105 | 134 | 690 / 1,160 | 604 | 245 | 75% |
+| | 100 / 215 | 63 / 153 | 36 / 83 | 133 | 613 / 827 | 341 | 242 | 75% |
+| The same, with Shenandoah in the servers | 104 / 203 | 63 / 143 | 39 / 89 | 127 | 821 / 1,878 | 225 | 417 | 66% |
+| | 102 / 218 | 62 / 150 | 37 / 81 | 129 | 617 / 711 | 428 | 429 | 75% |
+
+In the first five runs, plain PUTs are slow too. The cause was cleanup's bursts of listings; see cleanup.md.
