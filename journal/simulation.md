@@ -35,3 +35,27 @@ draws, so each defect also has a scripted test.
 - Removing the pin check from the commit loop alone is not a bug that a run can show: a new pin is at the head, so it is
   never below a decision made earlier. The patch also removes the check from the cleaner.
 - A stale batch lookup needs thousands of seeds: a batch must commit and reach a checkpoint during one slow GET.
+
+## Review of two relaxed checks
+
+This is a model-made review by an author who wrote neither change. Both concern only the final check that no garbage remains. Neither
+touches the check of each DELETE, so neither can hide lost data.
+
+**Seeds that may drop the table end with a full sweep: justified.** A drop closes the leases of running writers, so an upload can
+arrive after its lease was listed without any fault. The manual promises to delete such an object only in the next full sweep, so the
+first check demanded more than the contract. That check was never committed; the review rests on `mayNeedFullSweep` and on reading the
+cleaner, and does not reproduce seed 1337. The change affects only seeds with one cleaner, no faults and drops enabled, about 1%.
+
+It can now miss a drop that fails to trigger its own sweep, and a lease closed by a drop that the incremental sweep skips, because the
+forced sweep deletes both kinds of garbage. `CleanupTest.deletesADroppedIncarnationAfterTheRetentionPeriod` covers the first. The review
+found no test for the second, whose cost is a leak until the next full sweep. Since about 90% of seeds have faults and also end with a
+full sweep, the remaining 4% or so are the only random test that incremental cleanup is complete.
+
+**Metadata may leak after the store's clock was 400 days behind: not as strict, and now narrowed.** The old check was not wrong. Commit
+1a5282b changed the product, so that a requested full sweep also skips metadata stamped over 7 days before the previous sweep, and relaxed
+the check to match. The bound is reasonable: servers request a sweep weekly, and without it each one follows the log back to the oldest
+staged list. The price is a real leak that no option removes. It wastes space only, and needs a store clock that is over 7 days behind.
+
+The exemption was also wider than that leak: in such a seed it excused every metadata object, including those with a correct timestamp. It
+now excuses only objects whose own timestamp is over 7 days old, and seeds 1,000,000 to 1,099,999 pass with it. The narrowing only adds
+failures, and has had no second review. The check can still miss a backdated object that an incremental sweep should have deleted.
