@@ -20,6 +20,7 @@ import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.StateTransition;
@@ -148,20 +149,12 @@ final class TableVerifier {
 
   private CompletableFuture<Void> checkDataFiles() {
     fileCount = unseenFiles.size();
-    String[] lastKey = {""};
-    return Futures.loop(
-            () ->
-                parts
-                    .getObjectStore()
-                    .list(Upload.DATA_PREFIX, lastKey[0])
-                    .thenApply(
-                        page -> {
-                          for (ObjectInfo object : page.objects()) {
-                            checkSize(object);
-                            lastKey[0] = object.key();
-                          }
-                          return page.truncated();
-                        }))
+    return Listings.visitRange(
+            parts.getObjectStore(),
+            Upload.DATA_PREFIX,
+            "",
+            null,
+            page -> page.forEach(this::checkSize))
         .thenCompose(unused -> probe.confirm())
         .thenCompose(this::reportMissingFiles);
   }
