@@ -73,4 +73,5 @@ The first version missed two of its eleven seeded bugs, both through faults in t
 - "Read from a stale state": Promela runs a local initializer when the process is created, so the
   reader's lower bound was always version 0.
 
-A scenario with five actors also held, in 31 million states and about a minute. CI runs it with four.
+A scenario with five actors held in 31 million states and about a minute. I cut it to four actors to
+save time, which lost the case of a restore that races an expiring pin, so it is back as scenario 6.

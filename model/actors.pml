@@ -146,6 +146,8 @@ init {
     state[0].closed_leases = BIT(0);
     stored_objects = stored_objects | BIT(0);
     run Checkpointer(3); run Checkpointer(4); run LeaseCleaner(4); run PartCleaner()
+#elif SCENARIO == 6
+    run Writer(0); run Merger(); run LeaseCleaner(MERGER); run RetentionCleaner(); run Restorer()
 #endif
   }
 }
