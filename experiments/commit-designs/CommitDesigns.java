@@ -104,7 +104,7 @@ public final class CommitDesigns {
   /** Arguments: a scratch directory, the seconds of each run, and the number of repetitions. */
   public static void main(String[] arguments) throws Exception {
     try (InProcessCluster cluster =
-            InProcessCluster.start(3, Path.of(arguments[0]), LatencyProfile.parseName("s3-standard"), "bucket");
+            InProcessCluster.startCluster(3, Path.of(arguments[0]), LatencyProfile.parseName("s3-standard"), "bucket");
         ObjectStore store =
             new S3ObjectStore(S3Settings.forEndpoints(cluster.getEndpoints(), "test", "test"), "bucket")) {
       runDesign(DESIGNS.get(4), new PrefixedObjectStore(store, "warm-up"), 300, 10, 0);
@@ -166,7 +166,7 @@ public final class CommitDesigns {
     for (long first = 1; first <= objectCount; first += 200) {
       List<CompletableFuture<byte[]>> objects = new ArrayList<>();
       for (long sequence = first; sequence < first + 200 && sequence <= objectCount; sequence++) {
-        objects.add(table.get("log/" + sequence).thenApply(object -> object.orElseThrow().bytes()));
+        objects.add(table.getObject("log/" + sequence).thenApply(object -> object.orElseThrow().bytes()));
       }
       for (CompletableFuture<byte[]> object : objects) {
         ByteBuffer bytes = ByteBuffer.wrap(object.join());

@@ -65,7 +65,7 @@ public final class ConcurrentJobs {
   }
 
   private static Table createTable() {
-    return catalog.createTable("t" + System.nanoTime(), TableDefinition.parse("id bigint, tag bigint, v bigint", "tag"));
+    return catalog.createTable("t" + System.nanoTime(), TableDefinition.parseText("id bigint, tag bigint, v bigint", "tag"));
   }
 
   private static RowSource generateRows(long step, long limit, long value) {
@@ -77,7 +77,7 @@ public final class ConcurrentJobs {
   /** Streams append keys that the merge updates or inserts. The merge sets v from 0 to 1. */
   private static void measureMerge(int streamCount, RedoPolicy policy) throws Exception {
     Table table = createTable();
-    jobEngine.append(table, generateRows(1, KEY_COUNT, 0)).commitWithoutBatchId();
+    jobEngine.appendRows(table, generateRows(1, KEY_COUNT, 0)).commitWithoutBatchId();
     Map<Long, Long> keysByVersion = new ConcurrentHashMap<>();
     Random random = new Random();
     Streams streams =
@@ -87,13 +87,13 @@ public final class ConcurrentJobs {
             (handle, batch) -> {
               long key = 11L * random.nextInt(KEY_COUNT / 10);
               RowSource row = RowSource.ofRows(List.of(List.of(key, key % PARTITION_COUNT, 0)));
-              keysByVersion.put(streamEngine.append(handle, row).commit(batch).version(), key);
+              keysByVersion.put(streamEngine.appendRows(handle, row).commitBatch(batch).version(), key);
             });
     long start = System.nanoTime();
     String outcome;
     long mergeVersion = 0;
     try {
-      JobResult result = jobEngine.merge(table, generateRows(11, KEY_COUNT / 10 * 11, 1), List.of("id"), policy).commitWithoutBatchId();
+      JobResult result = jobEngine.mergeRows(table, generateRows(11, KEY_COUNT / 10 * 11, 1), List.of("id"), policy).commitWithoutBatchId();
       mergeVersion = result.version();
       outcome = "committed in round " + result.roundCount();
     } catch (CommitConflictException e) {
@@ -117,7 +117,7 @@ public final class ConcurrentJobs {
   }
 
   private static void checkQuery(String sql, List<Long> expected) {
-    List<Object> actual = jobEngine.query(catalog, sql).readAllRows().get(0);
+    List<Object> actual = jobEngine.runQuery(catalog, sql).readAllRows().get(0);
     if (!actual.equals(expected)) {
       throw new AssertionError(sql + " returned " + actual + ", expected " + expected);
     }
@@ -134,7 +134,7 @@ public final class ConcurrentJobs {
               // The cube makes a few of the 1,000 partitions far busier than the rest.
               long tag = (long) (1000 * Math.pow(random.nextDouble(), 3));
               List<List<Long>> rows = LongStream.range(0, 1000).mapToObj(id -> List.of(random.nextLong(), tag, id)).toList();
-              streamEngine.append(handle, RowSource.ofRows(rows)).commit(batch);
+              streamEngine.appendRows(handle, RowSource.ofRows(rows)).commitBatch(batch);
             });
     var compactor = jobEngine.createCompactor(table, CompactionOptions.DEFAULT);
     for (int pass = 1; pass <= 6; pass++) {
@@ -150,14 +150,14 @@ public final class ConcurrentJobs {
   }
 
   private static void measureImport(int fileCount) {
-    Table template = catalog.createTable("t" + System.nanoTime(), TableDefinition.parse("id bigint"));
-    jobEngine.append(template, RowSource.ofRows(List.of(List.of(1)))).commitWithoutBatchId();
+    Table template = catalog.createTable("t" + System.nanoTime(), TableDefinition.parseText("id bigint"));
+    jobEngine.appendRows(template, RowSource.ofRows(List.of(List.of(1)))).commitWithoutBatchId();
     String key = template.getSnapshot().scanFiles(Predicates.alwaysTrue()).get(0).getPath();
-    byte[] bytes = template.getObjectStore().get(key).join().orElseThrow().bytes();
+    byte[] bytes = template.getObjectStore().getObject(key).join().orElseThrow().bytes();
     String location = WAREHOUSE + "/lake" + System.nanoTime();
-    try (ObjectStore lake = ObjectStores.open(location)) {
+    try (ObjectStore lake = ObjectStores.openStore(location)) {
       Transfers.runConcurrently(
-          IntStream.range(0, fileCount).boxed().toList(), 200, index -> lake.put("tag=" + index % 400 + "/" + index + ".parquet", bytes));
+          IntStream.range(0, fileCount).boxed().toList(), 200, index -> lake.putObject("tag=" + index % 400 + "/" + index + ".parquet", bytes));
     }
     for (int run = 0; run < 3; run++) {
       Table table = createTable();

@@ -39,7 +39,7 @@ public final class RowJobTimings {
     namePattern = arguments.length > 2 ? arguments[2] : ".*";
     long memoryLimit = (arguments.length > 3 ? Long.parseLong(arguments[3]) : 8000) * 1_000_000;
     directory = Files.createTempDirectory("row-jobs");
-    try (Catalog openCatalog = Catalog.open(directory.resolve("warehouse").toString());
+    try (Catalog openCatalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
         DataEngine openEngine = DataEngine.builder().setThreadCount(threadCount).setMemoryLimit(memoryLimit).build();
         Connection connection = DriverManager.getConnection("jdbc:duckdb:;threads=" + threadCount)) {
       catalog = openCatalog;
@@ -64,14 +64,14 @@ public final class RowJobTimings {
     for (String format : List.of("csv", "jsonl")) {
       runPlain("COPY (FROM generate(0, %s, 1, 3)) TO '@/tenth.%s'".formatted(rowCount / 10, format));
     }
-    Table flat = catalog.createTable("flat", TableDefinition.parse(SCHEMA));
-    Table tagged = catalog.createTable("tagged", TableDefinition.parse(SCHEMA, "tag"));
+    Table flat = catalog.createTable("flat", TableDefinition.parseText(SCHEMA));
+    Table tagged = catalog.createTable("tagged", TableDefinition.parseText(SCHEMA, "tag"));
     compareAppend("append Parquet", flat, "all.parquet", "'@/all.parquet'");
     compareAppend("append Parquet, 100 partitions", tagged, "all.parquet", "'@/all.parquet'");
     compareAppend("append CSV, a tenth", flat, "tenth.csv", "read_csv('@/tenth.csv', " + TYPES + ")");
     compareAppend("append JSON Lines, a tenth", flat, "tenth.jsonl", "read_json('@/tenth.jsonl', " + TYPES + ")");
     for (Table table : List.of(flat, tagged)) {
-      engine.append(table, openFile("all.parquet")).commitWithoutBatchId();
+      engine.appendRows(table, openFile("all.parquet")).commitWithoutBatchId();
       compareRewrites(table, rowCount, table == flat ? "" : ", 100 partitions");
     }
   }
@@ -81,24 +81,24 @@ public final class RowJobTimings {
     runPlain("CREATE OR REPLACE VIEW t AS FROM read_parquet(" + files + ")");
     compareQuery("query, full aggregate" + suffix, table, "SELECT max(s) FROM (SELECT sum(amount) AS s FROM %s GROUP BY tag)");
     compareQuery("query, one key" + suffix, table, "SELECT amount FROM %s WHERE id = " + rowCount / 2);
-    compareWrite("delete 1%" + suffix, table, () -> engine.delete(table, "id % 100 = 7").commitWithoutBatchId(), "FROM t WHERE id % 100 <> 7");
+    compareWrite("delete 1%" + suffix, table, () -> engine.deleteRows(table, "id % 100 = 7").commitWithoutBatchId(), "FROM t WHERE id % 100 <> 7");
     compareWrite(
         "merge 10%" + suffix,
         table,
-        () -> engine.merge(table, openFile("updates.parquet"), List.of("id")).commitWithoutBatchId(),
+        () -> engine.mergeRows(table, openFile("updates.parquet"), List.of("id")).commitWithoutBatchId(),
         "FROM t ANTI JOIN '@/updates.parquet' USING (id) UNION ALL FROM '@/updates.parquet'");
     String range = "id < " + rowCount / 10;
     compareWrite(
         "overwrite a tenth from CSV" + suffix,
         table,
-        () -> engine.overwrite(table, openFile("tenth.csv"), range).commitWithoutBatchId(),
+        () -> engine.overwriteRows(table, openFile("tenth.csv"), range).commitWithoutBatchId(),
         "FROM t WHERE NOT " + range + " UNION ALL FROM read_csv('@/tenth.csv', " + TYPES + ")");
     CompactionOptions sorted = CompactionOptions.DEFAULT.withRewriteAll(true).withSortColumns(List.of("amount"));
     compareWrite("compact and sort" + suffix, table, () -> engine.createCompactor(table, sorted).runPass(), "FROM t");
   }
 
   private static void compareAppend(String name, Table table, String fileName, String reader) throws Exception {
-    compareWrite(name, table, () -> engine.append(table, openFile(fileName)).commitWithoutBatchId(), "FROM " + reader);
+    compareWrite(name, table, () -> engine.appendRows(table, openFile(fileName)).commitWithoutBatchId(), "FROM " + reader);
   }
 
   private static void compareWrite(String name, Table table, Runnable job, String plainQuery) throws Exception {
@@ -115,8 +115,8 @@ public final class RowJobTimings {
           checkEqual(runQuery(CHECKSUM + table.getName()), runPlain(CHECKSUM + "'@/output/**/*.parquet'"));
           List<DataFile> newFiles = new ArrayList<>(listFiles(table));
           newFiles.removeAll(originalFiles);
-          table.restore(version);
-          table.getObjectStore().delete(newFiles.stream().map(DataFile::getPath).toList()).join();
+          table.restoreVersion(version);
+          table.getObjectStore().deleteObjects(newFiles.stream().map(DataFile::getPath).toList()).join();
           Database.deleteDirectory(directory.resolve("output"));
         });
   }
@@ -173,7 +173,7 @@ public final class RowJobTimings {
   }
 
   private static String runQuery(String sql) {
-    return engine.query(catalog, sql).readAllRows().get(0).get(0).toString();
+    return engine.runQuery(catalog, sql).readAllRows().get(0).get(0).toString();
   }
 
   /** Runs {@code sql}, in which "@" stands for the scratch directory, and returns its first value. */

@@ -47,10 +47,10 @@ public final class S3ClientComparison {
   }
 
   private static BiFunction<String, byte[], byte[]> createStore(String bucket) {
-    ObjectStore store = ObjectStores.open("s3://" + bucket);
+    ObjectStore store = ObjectStores.openStore("s3://" + bucket);
     return (key, bytes) -> {
       store.createIfAbsent(key, bytes).join();
-      return store.get(key).join().orElseThrow().bytes();
+      return store.getObject(key).join().orElseThrow().bytes();
     };
   }
 

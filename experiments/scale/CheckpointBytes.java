@@ -29,14 +29,14 @@ public final class CheckpointBytes {
   }
 
   public static void main(String[] arguments) {
-    try (ObjectStore warehouse = ObjectStores.open(arguments[0])) {
+    try (ObjectStore warehouse = ObjectStores.openStore(arguments[0])) {
       new CheckpointBytes(new PrefixedObjectStore(warehouse, arguments[1] + "/"))
           .printTotals(Long.parseLong(arguments[2]));
     }
   }
 
   private void printTotals(long afterVersion) {
-    for (LogFile file = readLog(LogHint.read(table).join());
+    for (LogFile file = readLog(LogHint.readHint(table).join());
         file.body().getVersion() > afterVersion;
         file = readLog(file.getSequence() - 1)) {
       logByteCount += file.byteCount();
@@ -58,7 +58,7 @@ public final class CheckpointBytes {
     }
     if (record.hasPublishCheckpoint()) {
       PartReference manifest = record.getPublishCheckpoint().getCheckpoint().getManifest();
-      String prefix = Upload.parse(manifest.getKey()).orElseThrow().createMetadataKey("");
+      String prefix = Upload.parseKey(manifest.getKey()).orElseThrow().createMetadataKey("");
       checkpointByteCount += listObjects(prefix).stream().mapToLong(ObjectInfo::byteCount).sum();
       manifestByteCount += manifest.getByteCount();
       checkpointCount++;
@@ -68,14 +68,14 @@ public final class CheckpointBytes {
   private List<ObjectInfo> listObjects(String prefix) {
     List<ObjectInfo> objects = new ArrayList<>();
     String lastKey = "";
-    while (objects.addAll(table.list(prefix, lastKey).join().objects())) {
+    while (objects.addAll(table.listObjects(prefix, lastKey).join().objects())) {
       lastKey = objects.get(objects.size() - 1).key();
     }
     return objects;
   }
 
   private LogFile readLog(long sequence) {
-    return LogFile.decode(
-        sequence, table.get(LogFile.getKey(sequence)).join().orElseThrow().bytes());
+    return LogFile.decodeBytes(
+        sequence, table.getObject(LogFile.getKey(sequence)).join().orElseThrow().bytes());
   }
 }

@@ -24,7 +24,7 @@ public final class ColdStartTrace {
   }
 
   private void tracePlan(String warehouse, String table, int partition) {
-    try (ObjectStore store = ObjectStores.open(warehouse);
+    try (ObjectStore store = ObjectStores.openStore(warehouse);
         Catalog catalog = Catalog.builder().setObjectStore(recordRequests(store)).build()) {
       int fileCount =
           catalog.loadTable(table).planScan(Predicates.equal("part", partition)).files().size();

@@ -17,7 +17,7 @@ public final class IndexLoad {
     long startNanos = System.nanoTime();
     EngineSettings settings =
         EngineSettings.createDefault().withCacheByteCount(Runtime.getRuntime().maxMemory() / 2);
-    try (ObjectStore store = ObjectStores.open(arguments[0])) {
+    try (ObjectStore store = ObjectStores.openStore(arguments[0])) {
       EnginePool pool = new EnginePool(store, SystemScheduler.getInstance(), settings);
       pool.getEngine(arguments[1]).loadIndex().join();
       long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;

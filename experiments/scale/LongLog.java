@@ -32,13 +32,13 @@ public final class LongLog {
       Table table =
           catalog.createTable(
               "long_log",
-              TableDefinition.parse("part int, key double, id bigint, seen timestamp, tag string", "part"));
+              TableDefinition.parseText("part int, key double, id bigint, seen timestamp, tag string", "part"));
       for (int commit = 0; commit < Integer.parseInt(arguments[1]); commit++) {
         try (Append append = table.beginAppend()) {
           for (int index = 0; index < 5; index++) {
             append.addFile(drawFile(append.getFileAllocator().allocatePath(), random));
           }
-          append.commit(BatchId.of("writer-" + commit % 300, commit / 300));
+          append.commitBatch(BatchId.of("writer-" + commit % 300, commit / 300));
         }
         if (commit % 100_000 == 0) {
           System.out.println("Committed " + commit);
@@ -48,14 +48,14 @@ public final class LongLog {
     List<String> keys = new ArrayList<>();
     ListPage page;
     do {
-      page = memory.list("", keys.isEmpty() ? "" : keys.get(keys.size() - 1)).join();
+      page = memory.listObjects("", keys.isEmpty() ? "" : keys.get(keys.size() - 1)).join();
       page.objects().forEach(object -> keys.add(object.key()));
     } while (page.truncated());
     System.out.println("Copying " + keys.size() + " objects");
-    try (ObjectStore warehouse = ObjectStores.open(arguments[0])) {
+    try (ObjectStore warehouse = ObjectStores.openStore(arguments[0])) {
       ObjectStore target = new HedgingObjectStore(warehouse, SystemScheduler.getInstance());
       Futures.mapConcurrently(
-              keys, 128, key -> memory.get(key).thenCompose(object -> target.put(key, object.orElseThrow().bytes())))
+              keys, 128, key -> memory.getObject(key).thenCompose(object -> target.putObject(key, object.orElseThrow().bytes())))
           .join();
     }
   }

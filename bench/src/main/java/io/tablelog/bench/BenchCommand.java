@@ -116,7 +116,7 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
         "--preload and --directory apply only to a new cluster, but a cluster or a warehouse is given");
     try (BenchEnvironment environment =
         givenClusterDirectory != null
-            ? BenchEnvironment.ofCluster(LocalCluster.open(givenClusterDirectory))
+            ? BenchEnvironment.ofCluster(LocalCluster.openCluster(givenClusterDirectory))
             : BenchEnvironment.ofWarehouse(
                 getOptions().requireWarehouse(),
                 getOptions().getEnvironment(),
@@ -153,7 +153,7 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
               workload.storageProfile(),
               serverJvmOptions,
               List.of("--no-cleanup"));
-      try (LocalCluster cluster = LocalCluster.start(directory, settings);
+      try (LocalCluster cluster = LocalCluster.startCluster(directory, settings);
           BenchEnvironment environment = BenchEnvironment.ofCluster(cluster)) {
         List<LoadedTable> tables =
             restoredTables != null

@@ -101,7 +101,9 @@ final class BenchRun {
       report.set("cold_start", coldStart.getFields());
       report.put(
           "server_bytes_per_file",
-          serverBytes.isPresent() ? divide(serverBytes.getAsLong(), liveFileCount.get()) : null);
+          serverBytes.isPresent()
+              ? computeRatio(serverBytes.getAsLong(), liveFileCount.get())
+              : null);
       report.putPOJO("old_batch_rerun", oldBatchReruns);
       addCheckFields(report);
       addResourceFields(report, measurements);
@@ -174,12 +176,12 @@ final class BenchRun {
     Long logWriteCount = requestCounts.get(RequestKind.CONDITIONAL_PUT);
     report.put(
         "log_writes_per_commit",
-        logWriteCount == null ? null : divide(logWriteCount, commitCount.get()));
+        logWriteCount == null ? null : computeRatio(logWriteCount, commitCount.get()));
     ObjectNode requestsPerCommit = report.putObject("storage_requests_per_commit");
     requestCounts.forEach(
         (kind, count) ->
             requestsPerCommit.put(
-                kind.name().toLowerCase(Locale.ROOT), divide(count, commitCount.get())));
+                kind.name().toLowerCase(Locale.ROOT), computeRatio(count, commitCount.get())));
     report.putPOJO("storage_request_counts", requestCounts);
     report.putPOJO("mean_core_counts", environment.getMonitor().getMeanCoreCounts());
     report.putPOJO(
@@ -190,7 +192,7 @@ final class BenchRun {
     report.putPOJO("skipped_faults", environment.getSkippedFaults());
   }
 
-  private static @Nullable Double divide(long dividend, long divisor) {
+  private static @Nullable Double computeRatio(long dividend, long divisor) {
     return divisor == 0 ? null : Math.round(1000.0 * dividend / divisor) / 1000.0;
   }
 }

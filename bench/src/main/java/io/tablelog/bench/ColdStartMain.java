@@ -75,7 +75,7 @@ public final class ColdStartMain {
       Operation operation,
       int partition) {
     long startNanos = System.nanoTime();
-    try (ObjectStore store = ObjectStores.open(warehouse);
+    try (ObjectStore store = ObjectStores.openStore(warehouse);
         SystemUnderTest system =
             provider.openSystem(
                 new SystemSettings(

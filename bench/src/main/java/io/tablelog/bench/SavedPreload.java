@@ -72,7 +72,7 @@ final class SavedPreload {
           entries.findAny().isEmpty(), "%s is not empty and holds no complete preload", directory);
     }
     try (LocalCluster cluster =
-            LocalCluster.start(
+            LocalCluster.startCluster(
                 getClusterDirectory(), new ClusterSettings(storageNodeCount, 0, "none"));
         BenchEnvironment environment = BenchEnvironment.ofCluster(cluster);
         DataOutputStream output =

@@ -28,7 +28,8 @@ public final class StartupTraining {
   public static void main(String[] arguments) throws IOException {
     Path directory = Files.createTempDirectory("tablelog-training-");
     try (InProcessCluster storage =
-        InProcessCluster.start(1, directory.resolve("storage"), LatencyProfile.NONE, BUCKET)) {
+        InProcessCluster.startCluster(
+            1, directory.resolve("storage"), LatencyProfile.NONE, BUCKET)) {
       String rowsFile =
           Files.writeString(directory.resolve("rows.csv"), "id,tag\n1,a\n").toString();
       Map<String, String> environment = new HashMap<>();
@@ -40,7 +41,7 @@ public final class StartupTraining {
 
       String warehouse = directory.resolve("warehouse").toString();
       try (TableServer server =
-          TableServer.start(
+          TableServer.startServer(
               ServerSettings.builder(warehouse)
                   .setPort(0)
                   .setHttpPort(0)

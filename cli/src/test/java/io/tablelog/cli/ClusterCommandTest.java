@@ -35,10 +35,11 @@ class ClusterCommandTest {
             runner.runFailure(2, "cluster", "up", formatDirectoryOption(), "--profile=s3-express"))
         .contains("other settings");
 
-    LocalCluster cluster = LocalCluster.open(directory);
+    LocalCluster cluster = LocalCluster.openCluster(directory);
     cluster.killNode("storage-0");
     assertThat(cluster.getStatus().nodes().get(0).running()).isFalse();
-    try (ObjectStore store = ObjectStores.open(cluster.getWarehouse(), cluster.getEnvironment())) {
+    try (ObjectStore store =
+        ObjectStores.openStore(cluster.getWarehouse(), cluster.getEnvironment())) {
       store.uploadFile("key", Files.write(directory.resolve("source"), new byte[] {7})).join();
     }
     JsonNode restarted =
@@ -56,9 +57,12 @@ class ClusterCommandTest {
         .contains("cannot change");
 
     runner.runText("cluster", "up", formatDirectoryOption());
-    cluster = LocalCluster.open(directory);
-    try (ObjectStore store = ObjectStores.open(cluster.getWarehouse(), cluster.getEnvironment())) {
-      assertThat(store.list("", "").join().objects()).extracting("key").isEqualTo(List.of("key"));
+    cluster = LocalCluster.openCluster(directory);
+    try (ObjectStore store =
+        ObjectStores.openStore(cluster.getWarehouse(), cluster.getEnvironment())) {
+      assertThat(store.listObjects("", "").join().objects())
+          .extracting("key")
+          .isEqualTo(List.of("key"));
     }
   }
 

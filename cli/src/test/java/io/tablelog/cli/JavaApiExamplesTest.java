@@ -49,9 +49,9 @@ class JavaApiExamplesTest {
 
   @Test
   void appendsRowsExactlyOnce() {
-    try (Catalog catalog = Catalog.open(directory.toString())) {
+    try (Catalog catalog = Catalog.openWarehouse(directory.toString())) {
       Table table =
-          catalog.createTable("tags", TableDefinition.parse("id bigint, tag string", "tag"));
+          catalog.createTable("tags", TableDefinition.parseText("id bigint, tag string", "tag"));
       assertThat(appendRows(directory.toString(), 1).duplicate()).isFalse();
       assertThat(appendRows(directory.toString(), 1).duplicate()).isTrue();
       assertThat(table.getSnapshot().getRowCount()).isEqualTo(2);
@@ -62,7 +62,7 @@ class JavaApiExamplesTest {
   void commitsReadsAndOverwritesThroughAServer() throws IOException {
     String warehouse = directory.toString();
     try (TableServer server =
-        TableServer.start(ServerSettings.builder(warehouse).setWarmsUp(false).build())) {
+        TableServer.startServer(ServerSettings.builder(warehouse).setWarmsUp(false).build())) {
       List<String> servers = List.of(server.getAddress());
       Catalog catalog =
           Catalog.builder()
@@ -71,14 +71,14 @@ class JavaApiExamplesTest {
               .setLeaseTimeout(Duration.ofHours(2))
               .build();
       Table table =
-          catalog.createTable("tags", TableDefinition.parse("id bigint, tag string", "tag"));
+          catalog.createTable("tags", TableDefinition.parseText("id bigint, tag string", "tag"));
 
       try (catalog) {
         Committed committed;
         try (Append append = table.beginAppend()) {
           append.addFile(
               writeParquetFile(table, append.getFileAllocator().allocatePath(), "sport"));
-          committed = append.commit(BatchId.of("clicks", 7));
+          committed = append.commitBatch(BatchId.of("clicks", 7));
         }
 
         assertThat(committed.version()).isEqualTo(2);
@@ -99,12 +99,12 @@ class JavaApiExamplesTest {
               writeParquetFile(table, overwrite.getFileAllocator().allocatePath(), "sport"));
           appendConcurrently(table);
 
-          overwrite.reserve(sport, Duration.ofSeconds(10));
-          for (Change change : overwrite.advance()) {
+          overwrite.reserveRows(sport, Duration.ofSeconds(10));
+          for (Change change : overwrite.advanceReadVersion()) {
             overwrite.cancelRemovals(change.removedFiles());
             overwrite.removeFiles(change.addedFiles());
           }
-          overwrite.commit(BatchId.of("nightly", 1));
+          overwrite.commitBatch(BatchId.of("nightly", 1));
         }
 
         assertThat(table.getSnapshot().getVersion()).isEqualTo(4);
@@ -115,11 +115,11 @@ class JavaApiExamplesTest {
 
   private static JobResult appendRows(String warehouse, long batchNumber) {
     JobResult result;
-    try (Catalog catalog = Catalog.open(warehouse);
-        DataEngine engine = DataEngine.open()) {
+    try (Catalog catalog = Catalog.openWarehouse(warehouse);
+        DataEngine engine = DataEngine.openEngine()) {
       Table table = catalog.loadTable("tags");
       RowSource rows = RowSource.ofRows(List.of(List.of(1L, "sport"), List.of(2L, "music")));
-      result = engine.append(table, rows).commit(BatchId.of("loader", batchNumber));
+      result = engine.appendRows(table, rows).commitBatch(BatchId.of("loader", batchNumber));
     }
 
     return result;
@@ -127,7 +127,7 @@ class JavaApiExamplesTest {
 
   /** The commit protocol never opens a data file, so an empty object stands for one. */
   private static DataFile writeParquetFile(Table table, String path, String tag) {
-    table.getObjectStore().put(path, new byte[0]).join();
+    table.getObjectStore().putObject(path, new byte[0]).join();
     return DataFile.builder()
         .setPath(path)
         .setByteCount(0)

@@ -47,13 +47,13 @@ public final class Append implements TableWrite {
   }
 
   @Override
-  public CompletableFuture<Committed> commitAsync(BatchId batch) {
+  public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
     return commit.sendRequest(batch, CommitRequest::newBuilder);
   }
 
   @Override
   public CompletableFuture<Committed> commitWithoutBatchIdAsync() {
-    return commitAsync(commit.generateBatchId());
+    return commitBatchAsync(commit.generateBatchId());
   }
 
   /** Releases the share of the handle's lease. Never blocks. */

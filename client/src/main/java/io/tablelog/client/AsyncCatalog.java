@@ -96,9 +96,11 @@ public final class AsyncCatalog {
               CommitRequest.Builder request = CommitRequest.newBuilder();
               request.getRecordBuilder().getEntryBuilder().setCreate(definition.toProto());
               return creator
-                  .commit(
+                  .sendCommit(
                       creator.labelRequest(
-                          request, BatchId.generate(scheduler.createUniqueId(), 0), "create"))
+                          request,
+                          BatchId.generateBatchId(scheduler.createUniqueId(), 0),
+                          "create"))
                   .thenApply(Committed::version)
                   .thenApply(
                       version ->
@@ -144,7 +146,7 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<Committed> dropTable(String name) {
-    return loadTable(name).thenCompose(AsyncTable::drop);
+    return loadTable(name).thenCompose(AsyncTable::dropTable);
   }
 
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
@@ -200,7 +202,7 @@ public final class AsyncCatalog {
   private CompletableFuture<List<String>> listDirectories() {
     CompletableFuture<List<String>> names = warehouse.listDirectories("").copy();
     Scheduler.Cancellable deadline =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             settings.requestTimeout(),
             () ->
                 names.completeExceptionally(
@@ -211,14 +213,14 @@ public final class AsyncCatalog {
                                 settings.requestTimeout().toMillis(),
                                 warehouse.findLastFailure().orElse("no response from its storage")),
                         true)));
-    return names.whenComplete((listed, failure) -> deadline.cancel());
+    return names.whenComplete((listed, failure) -> deadline.cancelTask());
   }
 
   private CompletableFuture<Optional<String>> findReadableTable(String name) {
     if (!TableNames.isValid(name)) {
       return completedFuture(Optional.empty());
     }
-    return Futures.recover(
+    return Futures.recoverFailure(
         readHead(createService(scheduler), name)
             .thenApply(head -> head.getExists() ? Optional.of(name) : Optional.empty()),
         PermissionDeniedException.class,
@@ -227,7 +229,9 @@ public final class AsyncCatalog {
 
   private static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
     return Failures.callTranslated(
-        () -> service.read(ReadRequest.newBuilder().setTable(TableNames.validate(name)).build()));
+        () ->
+            service.readSnapshot(
+                ReadRequest.newBuilder().setTable(TableNames.validateName(name)).build()));
   }
 
   private TableNotFoundException createNotFoundException(String name) {

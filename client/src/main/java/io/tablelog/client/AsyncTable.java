@@ -78,15 +78,15 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Snapshot> getSnapshot(Duration maxStaleness) {
-    return Futures.call(() -> session.readSnapshot(TableSession.selectHead(maxStaleness)));
+    return Futures.callOperation(() -> session.readSnapshot(TableSession.selectHead(maxStaleness)));
   }
 
   public CompletableFuture<Snapshot> getSnapshotAt(long version) {
-    return Futures.call(() -> session.readSnapshot(selectVersion(version)));
+    return Futures.callOperation(() -> session.readSnapshot(selectVersion(version)));
   }
 
   public CompletableFuture<Snapshot> getSnapshotAt(Instant time) {
-    return Futures.call(
+    return Futures.callOperation(
         () -> session.readSnapshot(ReadRequest.newBuilder().setTimestampMs(time.toEpochMilli())));
   }
 
@@ -110,7 +110,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<AsyncTransaction> beginTransaction(Snapshot snapshot) {
-    return Futures.call(
+    return Futures.callOperation(
         () -> {
           checkArgument(
               snapshot.belongsTo(session),
@@ -120,11 +120,11 @@ public final class AsyncTable {
         });
   }
 
-  public CompletableFuture<Committed> alter(List<SchemaChange> changes) {
+  public CompletableFuture<Committed> alterTable(List<SchemaChange> changes) {
     return attemptAlter(changes.toArray(SchemaChange[]::new), 1);
   }
 
-  public CompletableFuture<Committed> restore(long version, BatchId batch) {
+  public CompletableFuture<Committed> restoreVersion(long version, BatchId batch) {
     // A rerun gets the original version even after the restored version has expired.
     return findBatch(batch)
         .thenCompose(
@@ -149,7 +149,7 @@ public final class AsyncTable {
 
   public CompletableFuture<Optional<CommittedBatch>> findBatch(BatchId batch) {
     return session
-        .read(ReadRequest.newBuilder().setBatch(batch.toKey(session.getIncarnation())))
+        .sendRead(ReadRequest.newBuilder().setBatch(batch.toKey(session.getIncarnation())))
         .thenApply(
             response ->
                 response.hasBatch()
@@ -184,7 +184,7 @@ public final class AsyncTable {
 
   public CompletableFuture<List<LeaseInfo>> getLeases() {
     return session
-        .read(ReadRequest.newBuilder().setIncludesLeases(true))
+        .sendRead(ReadRequest.newBuilder().setIncludesLeases(true))
         .thenApply(response -> response.getLeasesList().stream().map(LeaseInfo::of).toList());
   }
 
@@ -207,7 +207,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
-    return Futures.call(
+    return Futures.callOperation(
         () -> commitExistingFiles(DataChange.newBuilder(), FileList.of(files), batch, "append"));
   }
 
@@ -222,13 +222,13 @@ public final class AsyncTable {
   }
 
   BatchId generateBatchId() {
-    return BatchId.generate(session.getScheduler().createUniqueId(), 0);
+    return BatchId.generateBatchId(session.getScheduler().createUniqueId(), 0);
   }
 
-  CompletableFuture<Committed> drop() {
+  CompletableFuture<Committed> dropTable() {
     CommitRequest.Builder request = CommitRequest.newBuilder();
     request.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
-    return session.commit(session.labelRequest(request, generateBatchId(), "drop"));
+    return session.sendCommit(session.labelRequest(request, generateBatchId(), "drop"));
   }
 
   private static ReadRequest.Builder selectVersion(long version) {
@@ -255,7 +255,7 @@ public final class AsyncTable {
                     .whenComplete(
                         (transaction, failure) -> {
                           if (failure != null) {
-                            var unused = lease.end();
+                            var unused = lease.endLease();
                           }
                         }));
   }
@@ -266,7 +266,7 @@ public final class AsyncTable {
         added -> {
           CommitRequest.Builder request = CommitRequest.newBuilder();
           request.getRecordBuilder().getEntryBuilder().setData(change.setAdded(added));
-          return session.commit(session.labelRequest(request, batch, operation));
+          return session.sendCommit(session.labelRequest(request, batch, operation));
         };
     if (files.getEncodedByteCount() <= MAX_INLINE_BYTE_COUNT) {
       return commitSet.apply(FileSets.createInline(files));
@@ -296,7 +296,7 @@ public final class AsyncTable {
                       .setBaseDefinitionVersion(head.getDefinitionVersion())
                       .setDefinition(definition.toProto());
                   return session
-                      .commit(session.labelRequest(request, generateBatchId(), "alter"))
+                      .sendCommit(session.labelRequest(request, generateBatchId(), "alter"))
                       .thenApply(
                           committed -> {
                             session.recordDefinition(committed.version(), definition);
@@ -305,7 +305,7 @@ public final class AsyncTable {
                 });
     return attemptCount == MAX_ALTER_ATTEMPT_COUNT
         ? attempt
-        : Futures.recover(
+        : Futures.recoverFailure(
             attempt,
             CommitConflictException.class,
             conflict -> attemptAlter(changes, attemptCount + 1));

@@ -56,7 +56,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<List<DataFile>> scanFilesForCompaction(Predicate predicate) {
-    return Futures.call(
+    return Futures.callOperation(
         () -> getSnapshot().withScanListener(this::recordCompactionScan).scanFilesAsync(predicate));
   }
 
@@ -84,19 +84,19 @@ public final class AsyncTransaction {
     commit.setOperation(operation);
   }
 
-  public CompletableFuture<Void> declare(Predicate predicate) {
+  public CompletableFuture<Void> declareRewrite(Predicate predicate) {
     return Failures.callTranslated(
         () ->
-            lease.renew(
+            lease.renewLease(
                 RenewLease.newBuilder()
                     .setDeclaredPredicate(getSnapshot().bindPredicate(predicate).toProto())));
   }
 
-  public CompletableFuture<Void> reserve(Predicate predicate, Duration duration) {
+  public CompletableFuture<Void> reserveRows(Predicate predicate, Duration duration) {
     return Failures.callTranslated(
         () -> {
           checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
-          return lease.renew(
+          return lease.renewLease(
               RenewLease.newBuilder()
                   .setReservation(
                       Reservation.newBuilder()
@@ -132,7 +132,7 @@ public final class AsyncTransaction {
         });
   }
 
-  public CompletableFuture<List<Change>> advance() {
+  public CompletableFuture<List<Change>> advanceReadVersion() {
     return Failures.callTranslated(
         () ->
             session
@@ -140,14 +140,14 @@ public final class AsyncTransaction {
                 .thenCompose(this::advanceTo));
   }
 
-  public CompletableFuture<Committed> commit(BatchId batch) {
+  public CompletableFuture<Committed> commitBatch(BatchId batch) {
     // Built outside the commit's lock, which is always taken after this object's lock.
     CommitRequest.Builder request = createRequest();
     return commit.sendRequest(batch, () -> request);
   }
 
   public CompletableFuture<Committed> commitWithoutBatchId() {
-    return commit(commit.generateBatchId());
+    return commitBatch(commit.generateBatchId());
   }
 
   /** Releases the lease. The future never fails. */

@@ -48,7 +48,7 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
     return writerId.startsWith(GENERATED_PREFIX);
   }
 
-  static BatchId generate(String uniqueName, long batchNumber) {
+  static BatchId generateBatchId(String uniqueName, long batchNumber) {
     return new BatchId(GENERATED_PREFIX + uniqueName, batchNumber, "");
   }
 

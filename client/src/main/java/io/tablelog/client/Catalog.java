@@ -26,7 +26,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   /** Opens a directory or {@code s3://bucket/prefix} in direct mode, with default settings. */
-  public static Catalog open(String warehouse) {
+  public static Catalog openWarehouse(String warehouse) {
     return builder().setWarehouse(warehouse).build();
   }
 

@@ -191,7 +191,7 @@ public final class CatalogBuilder {
     if (warehouse == null) {
       throw new IllegalArgumentException("A catalog needs a warehouse or an object store");
     }
-    return ObjectStores.open(warehouse, environment);
+    return ObjectStores.openStore(warehouse, environment);
   }
 
   private ConnectionSecurity getSecurity() {

@@ -69,7 +69,7 @@ final class ChangeReader {
   CompletableFuture<Void> forEachChange(
       long afterVersion, long throughVersion, BoundPredicate predicate, Consumer<Change> consumer) {
     AtomicLong coveredVersion = new AtomicLong(afterVersion);
-    return Futures.loop(
+    return Futures.repeatStep(
         () ->
             readChanges(coveredVersion.get(), throughVersion, predicate)
                 .thenApply(
@@ -169,7 +169,7 @@ final class ChangeReader {
 
   private CompletableFuture<List<DataFile>> loadFiles(FileSet files, BoundPredicate predicate) {
     boolean keepsAll = predicate.equals(BoundPredicate.ALWAYS_TRUE);
-    return FileSets.load(
+    return FileSets.loadFiles(
             files, session.getParts(), part -> keepsAll || FileSets.mayMatch(part, predicate))
         .thenApply(
             lists ->

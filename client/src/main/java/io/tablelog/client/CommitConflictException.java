@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Something that the transaction read or removes changed after its read version. Call {@link
- * Transaction#advance} and redo what changed, or begin a new transaction.
+ * Transaction#advanceReadVersion} and redo what changed, or begin a new transaction.
  */
 public final class CommitConflictException extends CommitRefusedException {
   private static final long serialVersionUID = 1;

@@ -30,6 +30,6 @@ public final class DurableLease implements AutoCloseable {
   /** Stops the background renewal. The lease stays open. */
   @Override
   public void close() {
-    var unused = lease.end();
+    var unused = lease.endLease();
   }
 }

@@ -16,7 +16,7 @@ final class Failures {
 
   /** Runs an operation that commits no entry, and translates its failure. */
   static <T> CompletableFuture<T> callTranslated(Supplier<CompletableFuture<T>> operation) {
-    return Futures.call(operation)
+    return Futures.callOperation(operation)
         .exceptionally(
             failure -> {
               throw translateFailure(failure);
@@ -24,7 +24,7 @@ final class Failures {
   }
 
   static RuntimeException translateFailure(Throwable wrapped) {
-    Throwable failure = Futures.unwrap(wrapped);
+    Throwable failure = Futures.unwrapFailure(wrapped);
     if (failure instanceof RefusalException refused) {
       return translateRefusal(refused.getRefusal());
     }
@@ -55,7 +55,7 @@ final class Failures {
     boolean isConclusive =
         translated instanceof CommitRefusedException
             || translated instanceof PermissionDeniedException
-            || (Futures.unwrap(failure) instanceof ServiceException service
+            || (Futures.unwrapFailure(failure) instanceof ServiceException service
                 && service.getCode() == ServiceException.Code.INVALID_REQUEST);
     return isConclusive
         ? translated

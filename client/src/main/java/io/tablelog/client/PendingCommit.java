@@ -49,7 +49,7 @@ final class PendingCommit {
   }
 
   BatchId generateBatchId() {
-    return BatchId.generate("lease-" + upload.leaseId(), upload.number());
+    return BatchId.generateBatchId("lease-" + upload.leaseId(), upload.number());
   }
 
   synchronized void checkModifiable() {
@@ -88,13 +88,13 @@ final class PendingCommit {
   CompletableFuture<FileSet> stageFiles(List<DataFile> files) {
     return files.isEmpty()
         ? completedFuture(FileSet.getDefaultInstance())
-        : FileSets.stage(files, new PartWriter(session.getParts(), lease::allocateUpload));
+        : FileSets.stageFiles(files, new PartWriter(session.getParts(), lease::allocateUpload));
   }
 
   /** Commits the files in the request that {@code template} starts. */
   CompletableFuture<Committed> sendRequest(
       BatchId batch, Supplier<CommitRequest.Builder> template) {
-    return Futures.call(
+    return Futures.callOperation(
         () -> {
           SentRequest attempt = prepareRequest(batch, template);
           return attempt
@@ -102,7 +102,7 @@ final class PendingCommit {
               .exceptionally(
                   failure -> {
                     forgetRequest(attempt);
-                    throw Futures.unwrap(failure) instanceof IllegalArgumentException invalid
+                    throw Futures.unwrapFailure(failure) instanceof IllegalArgumentException invalid
                         ? invalid
                         : Failures.translateCommitFailure(failure);
                   })
@@ -110,14 +110,14 @@ final class PendingCommit {
                   request -> {
                     long sentNanos = session.getScheduler().getNanoTime();
                     return session
-                        .commit(request)
+                        .sendCommit(request)
                         .whenComplete(
                             (committed, failure) -> {
                               if (failure == null) {
                                 recordCommit(
                                     request.getRecord().getEntry().getData(), committed, sentNanos);
                               } else {
-                                recordFailure(attempt, Futures.unwrap(failure));
+                                recordFailure(attempt, Futures.unwrapFailure(failure));
                               }
                             });
                   });

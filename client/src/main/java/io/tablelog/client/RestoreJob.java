@@ -73,8 +73,8 @@ final class RestoreJob {
   private CompletableFuture<Committed> attemptCommit(BatchId batch, int attemptCount) {
     transaction.addFiles(additions);
     transaction.removeFiles(removals);
-    return Futures.recover(
-        transaction.commit(batch),
+    return Futures.recoverFailure(
+        transaction.commitBatch(batch),
         CommitConflictException.class,
         conflict -> {
           if (attemptCount == MAX_ATTEMPT_COUNT) {
@@ -85,13 +85,15 @@ final class RestoreJob {
           // Catching up first keeps the reservation short.
           return catchUp()
               .thenCompose(
-                  unused -> transaction.reserve(Predicates.alwaysTrue(), RESERVATION_DURATION))
+                  unused -> transaction.reserveRows(Predicates.alwaysTrue(), RESERVATION_DURATION))
               .thenCompose(unused -> catchUp())
               .thenCompose(unused -> attemptCommit(batch, attemptCount + 1));
         });
   }
 
   private CompletableFuture<Void> catchUp() {
-    return transaction.advance().thenAccept(changes -> changes.forEach(this::undoChange));
+    return transaction
+        .advanceReadVersion()
+        .thenAccept(changes -> changes.forEach(this::undoChange));
   }
 }

@@ -95,7 +95,7 @@ public final class Snapshot {
 
   /** The non-blocking form of {@link #scanFiles}. */
   public CompletableFuture<List<DataFile>> scanFilesAsync(Predicate predicate) {
-    return Futures.call(() -> session.scanFiles(getVersion(), beginScan(predicate)));
+    return Futures.callOperation(() -> session.scanFiles(getVersion(), beginScan(predicate)));
   }
 
   /** Returns the files of {@link #scanFiles}, fetching one page ahead of the iterator. */
@@ -115,7 +115,7 @@ public final class Snapshot {
   }
 
   BoundPredicate bindPredicate(Predicate predicate) {
-    return predicate.bind(definition.getSchema());
+    return predicate.bindToSchema(definition.getSchema());
   }
 
   boolean belongsTo(TableSession other) {

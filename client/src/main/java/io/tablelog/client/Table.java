@@ -21,7 +21,7 @@ import java.util.function.LongFunction;
  * the handle has read or committed. Handles are cheap, and need no closing.
  *
  * <p>Calls block, and retry until the catalog's request timeout. Reads then throw {@link
- * TableUnavailableException}; commits have the outcomes of {@link TableWrite#commit}. Invalid
+ * TableUnavailableException}; commits have the outcomes of {@link TableWrite#commitBatch}. Invalid
  * arguments throw {@link IllegalArgumentException}.
  */
 public final class Table {
@@ -125,21 +125,21 @@ public final class Table {
   }
 
   /** Applies {@code changes} in order to the newest definition, as one commit. */
-  public Committed alter(SchemaChange... changes) {
-    return Blocking.awaitCommit(table.alter(List.of(changes)));
+  public Committed alterTable(SchemaChange... changes) {
+    return Blocking.awaitCommit(table.alterTable(List.of(changes)));
   }
 
   /**
    * Commits a new version with the files of the retained {@code version}. The definition and the
    * committed batch ids stay. On a busy table, other writers are delayed briefly.
    */
-  public Committed restore(long version, BatchId batch) {
-    return Blocking.awaitCommit(table.restore(version, batch));
+  public Committed restoreVersion(long version, BatchId batch) {
+    return Blocking.awaitCommit(table.restoreVersion(version, batch));
   }
 
   /** Restores {@code version} without a batch id. */
-  public Committed restore(long version) {
-    return restore(version, table.generateBatchId());
+  public Committed restoreVersion(long version) {
+    return restoreVersion(version, table.generateBatchId());
   }
 
   /** Looks up a writer id and batch number, so that a rerun can skip its work. */
@@ -220,18 +220,18 @@ public final class Table {
    *
    * @return false if another writer published one first
    */
-  public boolean checkpoint() {
+  public boolean writeCheckpoint() {
     return Blocking.awaitResult(catalog.getEngine(getName()).writeCheckpoint());
   }
 
   /** Runs one cleanup pass, as {@link Catalog#cleanupTable} does. */
-  public CleanupResult cleanup(CleanupOptions options) {
+  public CleanupResult runCleanup(CleanupOptions options) {
     return catalog.cleanupTable(getName(), options);
   }
 
   /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
-  public Verification verify() {
-    return Blocking.awaitResult(catalog.getEngine(getName()).verify());
+  public Verification verifyTable() {
+    return Blocking.awaitResult(catalog.getEngine(getName()).verifyTable());
   }
 
   private static <T> Iterable<T> iterateVersions(

@@ -102,7 +102,7 @@ final class TableSession {
         .setMinimumVersion(version);
   }
 
-  CompletableFuture<ReadResponse> read(ReadRequest.Builder request) {
+  CompletableFuture<ReadResponse> sendRead(ReadRequest.Builder request) {
     return readWithDefinition(request).thenApply(Described::response);
   }
 
@@ -114,7 +114,7 @@ final class TableSession {
   CompletableFuture<ScanPlan> planScan(ReadRequest.Builder request, Predicate predicate) {
     BoundPredicate bound;
     try {
-      bound = predicate.bind(getDefinition().getSchema());
+      bound = predicate.bindToSchema(getDefinition().getSchema());
     } catch (IllegalArgumentException possiblyOutdated) {
       return readSnapshot(request).thenCompose(snapshot -> planOn(snapshot, predicate));
     }
@@ -136,7 +136,7 @@ final class TableSession {
 
   CompletableFuture<ReadResponse> readPage(
       long version, BoundPredicate predicate, ByteString resumeToken) {
-    return read(
+    return sendRead(
         ReadRequest.newBuilder()
             .setVersion(version)
             .setPredicate(predicate.toProto())
@@ -155,8 +155,8 @@ final class TableSession {
   }
 
   /** Fails with the public exceptions of a commit. */
-  CompletableFuture<Committed> commit(CommitRequest request) {
-    return Futures.call(() -> getService().commit(request))
+  CompletableFuture<Committed> sendCommit(CommitRequest request) {
+    return Futures.callOperation(() -> getService().submitCommit(request))
         .thenApply(RefusalException::requireAccepted)
         .handle(
             (accepted, failure) -> {
@@ -191,7 +191,7 @@ final class TableSession {
             .setKnownDefinitionVersion(sent.version())
             .setMinimumVersion(Math.max(builder.getMinimumVersion(), highestVersion.get()))
             .build();
-    return Failures.callTranslated(() -> getService().read(request))
+    return Failures.callTranslated(() -> getService().readSnapshot(request))
         .thenCompose(
             response -> {
               long version = response.getVersion();
@@ -252,7 +252,7 @@ final class TableSession {
     }
     List<DataFile> files = new ArrayList<>(firstFiles);
     AtomicReference<ByteString> resumeToken = new AtomicReference<>(first.getResumeToken());
-    return Futures.loop(
+    return Futures.repeatStep(
             () ->
                 readPage(first.getVersion(), predicate, requireNonNull(resumeToken.get()))
                     .thenApply(

@@ -33,17 +33,19 @@ public sealed interface TableWrite extends AutoCloseable permits Append, Transac
    * @throws CommitOutcomeUnknownException if it may have happened. The write can no longer be
    *     modified, and calling this method again sends the same request.
    */
-  default Committed commit(BatchId batch) {
-    return Blocking.awaitCommit(commitAsync(batch));
+  default Committed commitBatch(BatchId batch) {
+    return Blocking.awaitCommit(commitBatchAsync(batch));
   }
 
-  /** Commits as {@link #commit} does, but a rerun of the job commits its rows a second time. */
+  /**
+   * Commits as {@link #commitBatch} does, but a rerun of the job commits its rows a second time.
+   */
   default Committed commitWithoutBatchId() {
     return Blocking.awaitCommit(commitWithoutBatchIdAsync());
   }
 
-  /** The non-blocking form of {@link #commit}. Its callbacks must not block. */
-  CompletableFuture<Committed> commitAsync(BatchId batch);
+  /** The non-blocking form of {@link #commitBatch}. Its callbacks must not block. */
+  CompletableFuture<Committed> commitBatchAsync(BatchId batch);
 
   /** The non-blocking form of {@link #commitWithoutBatchId}. Its callbacks must not block. */
   CompletableFuture<Committed> commitWithoutBatchIdAsync();

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * records every scan. The commit is refused if a later version changed a file that may match one of
  * those scans, or removed a file that the transaction removes.
  *
- * <p>After a {@link CommitConflictException} the transaction is still open: {@link #advance} it,
- * redo what changed, and commit again.
+ * <p>After a {@link CommitConflictException} the transaction is still open: {@link
+ * #advanceReadVersion} it, redo what changed, and commit again.
  */
 public final class Transaction implements TableWrite {
   private final AsyncTransaction transaction;
@@ -28,7 +28,10 @@ public final class Transaction implements TableWrite {
     return transaction;
   }
 
-  /** Returns the read version. Scans through it are recorded, and fail after {@link #advance}. */
+  /**
+   * Returns the read version. Scans through it are recorded, and fail after {@link
+   * #advanceReadVersion}.
+   */
   public Snapshot getSnapshot() {
     return transaction.getSnapshot();
   }
@@ -68,8 +71,8 @@ public final class Transaction implements TableWrite {
   }
 
   /** Announces the rows that this transaction will rewrite, so that compaction avoids them. */
-  public void declare(Predicate predicate) {
-    Blocking.awaitResult(transaction.declare(predicate));
+  public void declareRewrite(Predicate predicate) {
+    Blocking.awaitResult(transaction.declareRewrite(predicate));
   }
 
   /**
@@ -88,17 +91,17 @@ public final class Transaction implements TableWrite {
    * @return in version order: definition changes, and data changes (compactions included) reduced
    *     to the files that may match a recorded read or that this transaction removes
    */
-  public List<Change> advance() {
-    return Blocking.awaitResult(transaction.advance());
+  public List<Change> advanceReadVersion() {
+    return Blocking.awaitResult(transaction.advanceReadVersion());
   }
 
   /**
    * Delays other writers' commits that touch {@code predicate}, until this transaction ends or for
-   * {@code duration}, which the table bounds. Call {@link #advance} next. A reservation helps a
-   * commit to succeed; conflict checks are unchanged.
+   * {@code duration}, which the table bounds. Call {@link #advanceReadVersion} next. A reservation
+   * helps a commit to succeed; conflict checks are unchanged.
    */
-  public void reserve(Predicate predicate, Duration duration) {
-    Blocking.awaitResult(transaction.reserve(predicate, duration));
+  public void reserveRows(Predicate predicate, Duration duration) {
+    Blocking.awaitResult(transaction.reserveRows(predicate, duration));
   }
 
   @Override
@@ -122,8 +125,8 @@ public final class Transaction implements TableWrite {
   }
 
   @Override
-  public CompletableFuture<Committed> commitAsync(BatchId batch) {
-    return transaction.commit(batch);
+  public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
+    return transaction.commitBatch(batch);
   }
 
   @Override

@@ -20,7 +20,7 @@ class CatalogTest extends DirectModeFixture {
   void listsOnlyExistingTables() {
     catalog.createTable("dropped", DEFINITION);
     catalog.dropTable("dropped");
-    store.put("not a table/file", new byte[1]).join();
+    store.putObject("not a table/file", new byte[1]).join();
     assertThat(catalog.listTables()).containsExactly("tags");
     assertThatThrownBy(() -> catalog.createTable("tags", DEFINITION))
         .isInstanceOf(TableExistsException.class);
@@ -43,7 +43,7 @@ class CatalogTest extends DirectModeFixture {
       addFiles(pending, "a", 1);
       catalog.dropTable("tags");
       Table recreated = catalog.createTable("tags", DEFINITION);
-      assertThatThrownBy(() -> pending.commit(BatchId.of("writer", 2)))
+      assertThatThrownBy(() -> pending.commitBatch(BatchId.of("writer", 2)))
           .isInstanceOf(TableDroppedException.class);
       assertThatThrownBy(table::getSnapshot).isInstanceOf(TableNotFoundException.class);
       assertThatThrownBy(() -> recreated.getSnapshotAt(originalVersion))

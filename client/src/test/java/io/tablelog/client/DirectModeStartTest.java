@@ -34,7 +34,7 @@ class DirectModeStartTest {
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
-    try (Catalog catalog = Catalog.open(directory.toString())) {
+    try (Catalog catalog = Catalog.openWarehouse(directory.toString())) {
       assertThat(TestFiles.listFiles(catalog.loadTable("tags"))).hasSize(1);
     }
   }
@@ -44,7 +44,7 @@ class DirectModeStartTest {
     private DirectWriter() {}
 
     public static void main(String[] arguments) {
-      try (Catalog catalog = Catalog.open(arguments[0])) {
+      try (Catalog catalog = Catalog.openWarehouse(arguments[0])) {
         TestFiles.appendFiles(catalog.createTable("tags", TestFiles.DEFINITION), "a", 1);
       }
     }

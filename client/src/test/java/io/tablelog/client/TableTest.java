@@ -29,7 +29,7 @@ class TableTest extends DirectModeFixture {
   void returnsTheOriginalVersionToARerun() {
     BatchId batch = BatchId.of("writer", 7).withSourceId("offsets 0-9");
     long version = appendBatch(table, batch).version();
-    assertThat(table.checkpoint()).isTrue();
+    assertThat(table.writeCheckpoint()).isTrue();
     try (Catalog rerun = Catalog.builder().setObjectStore(store).build()) {
       Table handle = rerun.loadTable("tags");
       assertThat(handle.findBatch(BatchId.of("writer", 7)))
@@ -57,7 +57,7 @@ class TableTest extends DirectModeFixture {
     try (Append append = table.beginAppend()) {
       addFiles(append, "a", 1);
       table.releaseLease(append.getFileAllocator().getLeaseId());
-      assertThatThrownBy(() -> append.commit(BatchId.of("writer", 1)))
+      assertThatThrownBy(() -> append.commitBatch(BatchId.of("writer", 1)))
           .isInstanceOf(LeaseClosedException.class);
     }
     assertThat(appendBatch(table, BatchId.of("writer", 1)).duplicate()).isFalse();
@@ -80,7 +80,7 @@ class TableTest extends DirectModeFixture {
     List<DataFile> files = appendFiles(table, "a", 1);
     Table staleHandle = catalog.loadTable("tags");
     Table otherStaleHandle = catalog.loadTable("tags");
-    table.alter(
+    table.alterTable(
         SchemaChange.renameColumn("tag", "label"),
         SchemaChange.addColumn("tag", PrimitiveType.STRING));
     assertThat(staleHandle.planScan(hasTag("b")).files())
@@ -129,14 +129,14 @@ class TableTest extends DirectModeFixture {
             task -> new Thread(task).start());
     Committed committed;
     try {
-      committed = table.restore(target, BatchId.of("operator", 1));
+      committed = table.restoreVersion(target, BatchId.of("operator", 1));
     } finally {
       restored.set(true);
     }
     writer.join();
     assertThat(table.getSnapshotAt(committed.version()).scanFiles(Predicates.alwaysTrue()))
         .containsExactlyInAnyOrderElementsOf(expected);
-    assertThat(table.restore(target, BatchId.of("operator", 1)))
+    assertThat(table.restoreVersion(target, BatchId.of("operator", 1)))
         .isEqualTo(new Committed(committed.version(), true));
   }
 }

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /** Describes data files of the test table, without writing them. */
 final class TestFiles {
-  static final TableDefinition DEFINITION = TableDefinition.parse("id bigint, tag string", "tag");
+  static final TableDefinition DEFINITION =
+      TableDefinition.parseText("id bigint, tag string", "tag");
 
   private TestFiles() {}
 
@@ -49,7 +50,7 @@ final class TestFiles {
   static Committed appendBatch(Table table, BatchId batch) {
     try (Append append = table.beginAppend()) {
       addFiles(append, "a", 1);
-      return append.commit(batch);
+      return append.commitBatch(batch);
     }
   }
 

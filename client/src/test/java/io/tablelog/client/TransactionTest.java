@@ -24,7 +24,7 @@ class TransactionTest extends DirectModeFixture {
       List<DataFile> outputs = addFiles(merge, "a", 1);
       appendFiles(table, "b", 1);
       merge.checkConflicts();
-      merge.commit(BatchId.of("merge", 1));
+      merge.commitBatch(BatchId.of("merge", 1));
       assertThat(table.planScan(hasTag("a")).files()).isEqualTo(outputs);
     }
     assertThat(table.getLeases()).allMatch(lease -> lease.pinnedVersion().isEmpty());
@@ -57,13 +57,13 @@ class TransactionTest extends DirectModeFixture {
       addFiles(merge, "a", 8000);
       List<DataFile> late = appendFiles(table, "a", 1);
       appendFiles(table, "b", 1);
-      assertThatThrownBy(() -> merge.commit(BatchId.of("merge", 1)))
+      assertThatThrownBy(() -> merge.commitBatch(BatchId.of("merge", 1)))
           .isInstanceOf(CommitConflictException.class);
-      assertThat(merge.advance()).extracting(Change::addedFiles).containsExactly(late);
+      assertThat(merge.advanceReadVersion()).extracting(Change::addedFiles).containsExactly(late);
       assertThatThrownBy(() -> original.scanFiles(hasTag("b")))
           .isInstanceOf(IllegalStateException.class);
       merge.removeFiles(late);
-      merge.commit(BatchId.of("merge", 1));
+      merge.commitBatch(BatchId.of("merge", 1));
     }
     assertThat(table.getSnapshot().getFileCount()).isEqualTo(8001);
   }
@@ -79,7 +79,7 @@ class TransactionTest extends DirectModeFixture {
       appendFiles(table, "a", 1);
       winner.commitWithoutBatchId();
       assertThatThrownBy(loser::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
-      assertThat(loser.advance())
+      assertThat(loser.advanceReadVersion())
           .singleElement()
           .satisfies(
               change -> {
@@ -105,13 +105,13 @@ class TransactionTest extends DirectModeFixture {
   void ordersAReservedPartitionsAppendAfterTheHolder() {
     try (Transaction merge = table.beginTransaction();
         Append append = table.beginAppend()) {
-      merge.declare(hasTag("a"));
-      merge.reserve(hasTag("a"), Duration.ofMinutes(1));
+      merge.declareRewrite(hasTag("a"));
+      merge.reserveRows(hasTag("a"), Duration.ofMinutes(1));
       assertThat(table.getLeases())
           .anyMatch(
               lease -> lease.declaredPredicate().isPresent() && lease.reservedUntil().isPresent());
       addFiles(append, "a", 1);
-      CompletableFuture<Committed> delayed = append.commitAsync(BatchId.of("stream", 1));
+      CompletableFuture<Committed> delayed = append.commitBatchAsync(BatchId.of("stream", 1));
       appendFiles(table, "b", 1);
       merge.removeFiles(merge.scanFiles(hasTag("a")));
       assertThat(merge.commitWithoutBatchId().version()).isLessThan(delayed.join().version());
@@ -123,7 +123,7 @@ class TransactionTest extends DirectModeFixture {
     appendBatch(table, BatchId.of("job", 1));
     try (Transaction rerun = table.beginTransaction()) {
       rerun.removeFiles(rerun.scanFiles(hasTag("a")));
-      assertThat(rerun.commit(BatchId.of("job", 1)).duplicate()).isTrue();
+      assertThat(rerun.commitBatch(BatchId.of("job", 1)).duplicate()).isTrue();
     }
     assertThat(listFiles(table)).hasSize(3);
     assertThat(table.getLeases()).allMatch(lease -> lease.pinnedVersion().isEmpty());

@@ -68,12 +68,12 @@ class UnreliableServiceTest extends DirectModeFixture {
     try (Append append = handle.beginAppend().join()) {
       addFiles(append, "a", 1);
       loseCommitResponse(ServiceException.Code.INTERNAL);
-      assertThatThrownBy(() -> append.commit(BatchId.of("writer", 1)))
+      assertThatThrownBy(() -> append.commitBatch(BatchId.of("writer", 1)))
           .isInstanceOf(CommitOutcomeUnknownException.class);
       assertThatThrownBy(() -> addFiles(append, "a", 1)).isInstanceOf(IllegalStateException.class);
-      assertThatThrownBy(() -> append.commit(BatchId.of("writer", 2)))
+      assertThatThrownBy(() -> append.commitBatch(BatchId.of("writer", 2)))
           .isInstanceOf(IllegalStateException.class);
-      assertThat(append.commit(BatchId.of("writer", 1))).isEqualTo(new Committed(2, true));
+      assertThat(append.commitBatch(BatchId.of("writer", 1))).isEqualTo(new Committed(2, true));
     }
   }
 
@@ -102,17 +102,17 @@ class UnreliableServiceTest extends DirectModeFixture {
 
   private final class UnreliableService implements TableService {
     @Override
-    public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
       return Objects.requireNonNullElse(
               commitFaults.poll(), UnaryOperator.<CompletableFuture<CommitResponse>>identity())
-          .apply(pool.commit(request));
+          .apply(pool.submitCommit(request));
     }
 
     @Override
-    public CompletableFuture<ReadResponse> read(ReadRequest request) {
+    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
       return Objects.requireNonNullElse(
               readFaults.poll(), UnaryOperator.<CompletableFuture<ReadResponse>>identity())
-          .apply(pool.read(request));
+          .apply(pool.readSnapshot(request));
     }
 
     @Override

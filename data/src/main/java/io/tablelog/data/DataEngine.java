@@ -57,7 +57,7 @@ public final class DataEngine implements AutoCloseable {
   }
 
   /** Opens an engine with default settings. */
-  public static DataEngine open() {
+  public static DataEngine openEngine() {
     return builder().build();
   }
 
@@ -66,7 +66,7 @@ public final class DataEngine implements AutoCloseable {
   }
 
   /** Adds rows. A nullable column that the input lacks is null. */
-  public Job append(Table table, RowSource source) {
+  public Job appendRows(Table table, RowSource source) {
     return new AppendJob(database, table, source);
   }
 
@@ -75,31 +75,31 @@ public final class DataEngine implements AutoCloseable {
    * columns that the source has, and the other source rows are inserted. As in SQL, a null key
    * equals nothing. Two source rows with one key are an error.
    */
-  public Job merge(Table table, RowSource source, List<String> keyColumns) {
-    return merge(table, source, keyColumns, RedoPolicy.DEFAULT);
+  public Job mergeRows(Table table, RowSource source, List<String> keyColumns) {
+    return mergeRows(table, source, keyColumns, RedoPolicy.DEFAULT);
   }
 
-  public Job merge(Table table, RowSource source, List<String> keyColumns, RedoPolicy policy) {
+  public Job mergeRows(Table table, RowSource source, List<String> keyColumns, RedoPolicy policy) {
     return RewriteJob.createMerge(database, table, source, keyColumns, policy);
   }
 
   /** Deletes the rows for which the SQL {@code condition} is true. */
-  public Job delete(Table table, String condition) {
-    return delete(table, condition, RedoPolicy.DEFAULT);
+  public Job deleteRows(Table table, String condition) {
+    return deleteRows(table, condition, RedoPolicy.DEFAULT);
   }
 
-  public Job delete(Table table, String condition, RedoPolicy policy) {
+  public Job deleteRows(Table table, String condition, RedoPolicy policy) {
     return RewriteJob.createDelete(database, table, condition, policy);
   }
 
   /**
    * Replaces the rows that satisfy {@code condition} with the source's, which must all satisfy it.
    */
-  public Job overwrite(Table table, RowSource source, String condition) {
-    return overwrite(table, source, condition, RedoPolicy.DEFAULT);
+  public Job overwriteRows(Table table, RowSource source, String condition) {
+    return overwriteRows(table, source, condition, RedoPolicy.DEFAULT);
   }
 
-  public Job overwrite(Table table, RowSource source, String condition, RedoPolicy policy) {
+  public Job overwriteRows(Table table, RowSource source, String condition, RedoPolicy policy) {
     return RewriteJob.createOverwrite(database, table, source, condition, policy);
   }
 
@@ -132,12 +132,12 @@ public final class DataEngine implements AutoCloseable {
   }
 
   /** Runs a SELECT statement on the head of each table that it names. */
-  public QueryResult query(Catalog catalog, String sql) {
-    return query(catalog, sql, Table::getSnapshot);
+  public QueryResult runQuery(Catalog catalog, String sql) {
+    return runQuery(catalog, sql, Table::getSnapshot);
   }
 
   /** Runs a SELECT statement on the version of each table that {@code snapshotSelector} returns. */
-  public QueryResult query(
+  public QueryResult runQuery(
       Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
     return QueryRunner.runQuery(database, catalog, sql, snapshotSelector);
   }
@@ -148,7 +148,7 @@ public final class DataEngine implements AutoCloseable {
    */
   public Predicate parsePredicate(Schema schema, String condition) {
     try (Session session = database.openSession()) {
-      return Condition.parse(session, schema, condition).superset();
+      return Condition.parseText(session, schema, condition).superset();
     }
   }
 

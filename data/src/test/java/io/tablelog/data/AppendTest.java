@@ -88,7 +88,7 @@ class AppendTest extends WarehouseTest {
     Table table = createTable(ALL_TYPES, "b", "i", "s", "y", "day", "ts", "ntz", "small", "big");
     appendRows(table, createFullRow());
     engine
-        .merge(
+        .mergeRows(
             table,
             createSource(createFullRow()),
             List.of("l", "f", "d", "b", "s", "y", "day", "ts", "ntz", "big"))
@@ -140,15 +140,15 @@ class AppendTest extends WarehouseTest {
   void commitsBatchOnceWithoutReadingRerunInput() {
     Table table = createTable("id int");
     BatchId batch = BatchId.of("loader", 7).withSourceId("a");
-    JobResult first = engine.append(table, createSource(List.of(1))).commit(batch);
+    JobResult first = engine.appendRows(table, createSource(List.of(1))).commitBatch(batch);
     Job rerun =
-        engine.append(
+        engine.appendRows(
             catalog.loadTable("t"), RowSource.ofFiles(List.of(directory.resolve("deleted.csv"))));
 
-    assertThat(rerun.commit(batch))
+    assertThat(rerun.commitBatch(batch))
         .extracting(JobResult::version, JobResult::duplicate)
         .containsExactly(first.version(), true);
-    assertThatThrownBy(() -> rerun.commit(batch.withSourceId("b")))
+    assertThatThrownBy(() -> rerun.commitBatch(batch.withSourceId("b")))
         .isInstanceOf(SourceIdMismatchException.class);
     assertThat(readTable()).containsExactly("1");
   }
@@ -186,12 +186,12 @@ class AppendTest extends WarehouseTest {
             "é".repeat(400),
             null);
     engine
-        .append(table, RowSource.ofRows(tags.stream().map(Collections::singletonList).toList()))
+        .appendRows(table, RowSource.ofRows(tags.stream().map(Collections::singletonList).toList()))
         .commitWithoutBatchId();
 
     for (String tag : tags) {
       QueryResult result =
-          engine.query(
+          engine.runQuery(
               catalog, "FROM t WHERE tag " + (tag == null ? "IS NULL" : "= " + quoteText(tag)));
       assertThat(result.readAllRows()).containsExactly(createRow(tag));
       assertThat(result.getScans().get(0).fileCount()).isEqualTo(1);
@@ -253,7 +253,7 @@ class AppendTest extends WarehouseTest {
                     createRow(Map.of("x", 0.5f, "y", 2), null),
                     Map.of(1, Map.of("p", 1, "q", 2))))
             .version();
-    table.alter(
+    table.alterTable(
         SchemaChange.widenColumn("id", PrimitiveType.BIGINT),
         SchemaChange.dropColumn("a"),
         SchemaChange.renameColumn("b", "a"),
@@ -264,7 +264,8 @@ class AppendTest extends WarehouseTest {
         SchemaChange.renameColumn("m.value.p", "r"),
         SchemaChange.renameColumn("m.value.q", "p"));
     engine
-        .append(table, RowSource.ofRows(List.of("b", "ID"), List.of(createRow("new", 1L << 40))))
+        .appendRows(
+            table, RowSource.ofRows(List.of("b", "ID"), List.of(createRow("new", 1L << 40))))
         .commitWithoutBatchId();
 
     List<String> expected =
@@ -276,7 +277,7 @@ class AppendTest extends WarehouseTest {
     assertThat(readTable()).isEqualTo(expected);
     assertThat(
             engine
-                .query(catalog, "SELECT a, b FROM t", unused -> table.getSnapshotAt(oldVersion))
+                .runQuery(catalog, "SELECT a, b FROM t", unused -> table.getSnapshotAt(oldVersion))
                 .readAllRows())
         .containsExactly(List.of("a", "b"));
   }

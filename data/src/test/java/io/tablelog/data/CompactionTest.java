@@ -48,7 +48,7 @@ class CompactionTest extends WarehouseTest {
     progress =
         (phase, completedCount, totalCount) -> {
           if (phase.equals("Uploading files") && !deleted.getAndSet(true)) {
-            engine.delete(table, "id = 1").commitWithoutBatchId();
+            engine.deleteRows(table, "id = 1").commitWithoutBatchId();
           }
         };
     CompactionResult result = engine.createCompactor(table, CompactionOptions.DEFAULT).runPass();

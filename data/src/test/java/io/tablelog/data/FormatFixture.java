@@ -31,34 +31,34 @@ final class FormatFixture {
   public static void main(String[] arguments) throws InterruptedException {
     try (Catalog catalog =
             Catalog.builder().setWarehouse(arguments[0]).setOwner("fixture").build();
-        DataEngine engine = DataEngine.open()) {
+        DataEngine engine = DataEngine.openEngine()) {
       writeDroppedIncarnation(catalog);
       Table table =
           catalog.createTable(
               TABLE,
-              TableDefinition.parse(
+              TableDefinition.parseText(
                   "id int, tag string, price decimal(9,2), day date, score double", "tag"));
       engine
-          .append(table, createRows(1, "a"))
-          .commit(BatchId.of("stream", 7).withSourceId("offset 7"));
+          .appendRows(table, createRows(1, "a"))
+          .commitBatch(BatchId.of("stream", 7).withSourceId("offset 7"));
       table.openLease(Duration.ofMillis(200)).close();
       Thread.sleep(2000);
-      table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+      table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
 
-      engine.append(table, createRows(2, "a")).commit(BatchId.of("stream", 5));
+      engine.appendRows(table, createRows(2, "a")).commitBatch(BatchId.of("stream", 5));
       long restoredVersion =
-          engine.append(table, createRows(3, "b")).commitWithoutBatchId().version();
-      table.checkpoint();
-      engine.delete(table, "tag = 'b'").commit(BatchId.of("delete", 1));
-      table.restore(restoredVersion);
+          engine.appendRows(table, createRows(3, "b")).commitWithoutBatchId().version();
+      table.writeCheckpoint();
+      engine.deleteRows(table, "tag = 'b'").commitBatch(BatchId.of("delete", 1));
+      table.restoreVersion(restoredVersion);
       engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
-      table.checkpoint();
+      table.writeCheckpoint();
       try (Transaction transaction = table.beginTransaction()) {
-        transaction.declare(Predicates.equal("tag", "a"));
-        transaction.reserve(Predicates.equal("tag", "a"), Duration.ofSeconds(1));
+        transaction.declareRewrite(Predicates.equal("tag", "a"));
+        transaction.reserveRows(Predicates.equal("tag", "a"), Duration.ofSeconds(1));
       }
-      engine.append(table, createRows(4, "b")).commit(BatchId.of("stream", 8));
-      table.alter(
+      engine.appendRows(table, createRows(4, "b")).commitBatch(BatchId.of("stream", 8));
+      table.alterTable(
           SchemaChange.renameColumn("price", "cost"),
           SchemaChange.widenColumn("id", PrimitiveType.BIGINT));
     }
@@ -66,7 +66,7 @@ final class FormatFixture {
 
   /** Holds the entries whose files have no objects: an import, and a staged list. */
   private static void writeDroppedIncarnation(Catalog catalog) {
-    Table table = catalog.createTable(TABLE, TableDefinition.parse("id bigint"));
+    Table table = catalog.createTable(TABLE, TableDefinition.parseText("id bigint"));
     table.importFiles(
         "s3://archive/events",
         List.of(
@@ -80,7 +80,7 @@ final class FormatFixture {
                 .replaceFirst("[^/]+$", "part-%016d.parquet".formatted(index));
         append.addFile(DataFile.builder().setPath(path).setRowCount(1).build());
       }
-      append.commit(BatchId.of("stream", 7));
+      append.commitBatch(BatchId.of("stream", 7));
     }
     catalog.dropTable(TABLE);
   }

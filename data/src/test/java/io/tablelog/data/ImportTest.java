@@ -44,8 +44,8 @@ class ImportTest extends WarehouseTest {
     writeFile("lake/day=2024-01-02/.0.crc", "x");
     Table table =
         createTable("id bigint, n struct<x int>, ts timestamp, tag string, day date", "day", "tag");
-    engine.importFiles(table, getLocation()).commit(BatchId.of("import", 1));
-    table.alter(
+    engine.importFiles(table, getLocation()).commitBatch(BatchId.of("import", 1));
+    table.alterTable(
         SchemaChange.renameColumn("id", "key"),
         SchemaChange.addColumn("id", PrimitiveType.INT),
         SchemaChange.renameColumn("n.x", "y"));
@@ -158,7 +158,7 @@ class ImportTest extends WarehouseTest {
     writeParquet("lake/0.parquet", "SELECT 1 AS a, 2 AS b", "FIELD_IDS {a: 2, b: 1}");
     Job job =
         engine.importFiles(
-            catalog.createTable("other", TableDefinition.parse("a int, b int")), getLocation());
+            catalog.createTable("other", TableDefinition.parseText("a int, b int")), getLocation());
     assertThatThrownBy(job::commitWithoutBatchId).hasMessageContaining("field id 2");
     engine
         .importFiles(catalog.createTable("t", engine.inferDefinition(getLocation())), getLocation())
@@ -168,8 +168,8 @@ class ImportTest extends WarehouseTest {
 
   @Test
   void refusesLocationThatOverlapsTableOfAnotherWarehouse() {
-    try (Catalog other = Catalog.open(getLocation())) {
-      appendRows(other.createTable("source", TableDefinition.parse("id int")), List.of(1));
+    try (Catalog other = Catalog.openWarehouse(getLocation())) {
+      appendRows(other.createTable("source", TableDefinition.parseText("id int")), List.of(1));
     }
     Table table = createTable("id int");
     for (String suffix : List.of("", "/source", "/source/data")) {

@@ -100,7 +100,7 @@ class InputFileTest extends WarehouseTest {
     Table table = createTable(SCHEMA);
     RowSource source =
         RowSource.ofFiles(List.of(writeFile("good.csv", CSV), writeFile(name, text)));
-    assertThatThrownBy(() -> engine.append(table, source).commitWithoutBatchId())
+    assertThatThrownBy(() -> engine.appendRows(table, source).commitWithoutBatchId())
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll(name, expectedMessage);
     assertThat(listFiles(table)).isEmpty();
@@ -116,7 +116,7 @@ class InputFileTest extends WarehouseTest {
                 .getBytes("windows-1252"));
     InputOptions options =
         new InputOptions("csv", "windows-1252", "", "NA", "%d.%m.%Y", "%d.%m.%Y %H:%M", 1, true);
-    engine.append(table, RowSource.ofFiles(List.of(path), options)).commitWithoutBatchId();
+    engine.appendRows(table, RowSource.ofFiles(List.of(path), options)).commitWithoutBatchId();
     assertThat(readTable())
         .containsExactly("Größe|1.5|2024-01-31|2024-02-01 10:00:00+00", "NULL|NULL|NULL|NULL");
   }

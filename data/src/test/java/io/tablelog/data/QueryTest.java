@@ -141,16 +141,16 @@ class QueryTest extends WarehouseTest {
         } catch (SQLException e) {
           continue;
         }
-        Condition condition = Condition.parse(session, schema, text);
+        Condition condition = Condition.parseText(session, schema, text);
         for (DataFile file : files) {
           long id = file.getPartition().getValue(0).toLong();
-          if (!condition.superset().bind(schema).mayMatch(file)) {
+          if (!condition.superset().bindToSchema(schema).mayMatch(file)) {
             prunedCount++;
             assertThat(outcomes)
                 .as("%s as %s", text, condition.superset())
                 .doesNotContain(id + ":true");
           }
-          if (condition.subset().bind(schema).mustMatch(file)) {
+          if (condition.subset().bindToSchema(schema).mustMatch(file)) {
             provenCount++;
             assertThat(outcomes)
                 .as("%s as %s", text, condition.subset())
@@ -187,7 +187,7 @@ class QueryTest extends WarehouseTest {
   void returnsSameResultAsUnprunedTable(int expectedFileCount, String sql) throws Exception {
     appendRows(createTable("id int, v int", "id"), List.of(1, 10), List.of(2, 20), List.of(3, 30));
     executeReference("CREATE TABLE t AS FROM (VALUES (1, 10), (2, 20), (3, 30)) r(id, v)");
-    QueryResult result = engine.query(catalog, sql);
+    QueryResult result = engine.runQuery(catalog, sql);
     assertThat(result.readAllRows().get(0).get(0)).hasToString(queryReference(sql).get(0));
     assertThat(result.getScans().get(0).fileCount()).isEqualTo(expectedFileCount);
   }
@@ -195,7 +195,7 @@ class QueryTest extends WarehouseTest {
   @Test
   void returnsLargeResultInOrder() {
     QueryResult result =
-        engine.query(catalog, "SELECT i, i FROM range(300000) r(i) ORDER BY 1 DESC");
+        engine.runQuery(catalog, "SELECT i, i FROM range(300000) r(i) ORDER BY 1 DESC");
     assertThat(result.getColumnNames()).containsExactly("i", "i_1");
     assertThat(result.readAllRows().stream().map(row -> row.get(0)).toList())
         .isEqualTo(LongStream.range(0, 300_000).map(i -> 299_999 - i).boxed().toList());

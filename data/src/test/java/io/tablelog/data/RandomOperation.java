@@ -24,7 +24,7 @@ record RandomOperation(Function<Table, Job> jobFactory, String referenceSql) {
   private static final List<String> TAGS = Arrays.asList("a", "b", "c/d", null);
   private static final int KEY_COUNT = 60;
 
-  static RandomOperation generate(DataEngine engine, Schema schema, Random random) {
+  static RandomOperation generateOperation(DataEngine engine, Schema schema, Random random) {
     List<Field> fields =
         schema.getFields().stream()
             .filter(field -> field.id() == 1 || random.nextInt(5) > 0)
@@ -56,12 +56,13 @@ record RandomOperation(Function<Table, Job> jobFactory, String referenceSql) {
     RedoPolicy policy = RedoPolicy.DEFAULT.withReservation(Duration.ofSeconds(random.nextInt(2)));
     String range = "id BETWEEN " + firstKey + " AND " + lastKey;
     return switch (random.nextInt(8)) {
-      case 0, 1, 2 -> new RandomOperation(table -> engine.append(table, source), insert);
+      case 0, 1, 2 -> new RandomOperation(table -> engine.appendRows(table, source), insert);
       case 3, 4, 5 -> {
         boolean byTag = random.nextBoolean() && fields.contains(schema.getField("tag"));
         yield new RandomOperation(
             table ->
-                engine.merge(table, source, byTag ? List.of("id", "tag") : List.of("id"), policy),
+                engine.mergeRows(
+                    table, source, byTag ? List.of("id", "tag") : List.of("id"), policy),
             "MERGE INTO t USING (%s) s ON t.f1 = s.f1 %s WHEN MATCHED THEN UPDATE SET %s WHEN NOT MATCHED THEN INSERT BY NAME"
                 .formatted(
                     values,
@@ -77,11 +78,11 @@ record RandomOperation(Function<Table, Job> jobFactory, String referenceSql) {
                     "tag IS NULL")
                 .get(random.nextInt(4));
         yield new RandomOperation(
-            table -> engine.delete(table, condition, policy), formatDelete(condition));
+            table -> engine.deleteRows(table, condition, policy), formatDelete(condition));
       }
       default ->
           new RandomOperation(
-              table -> engine.overwrite(table, source, range, policy),
+              table -> engine.overwriteRows(table, source, range, policy),
               formatDelete(range) + "; " + insert);
     };
   }

@@ -70,13 +70,13 @@ class RewriteTest extends WarehouseTest {
             createRow(2, "c", 2),
             createRow(4, null, 4),
             createRow(null, "b", 5));
-    JobResult result = engine.merge(table, source, KEY).commit(BatchId.of("merge", 1));
+    JobResult result = engine.mergeRows(table, source, KEY).commitBatch(BatchId.of("merge", 1));
 
     assertThat(readTable())
         .containsExactly(
             "100|a|0", "1|a|1", "2|c|2", "3|b|0", "4|NULL|4", "NULL|b|5", "NULL|b|NULL");
     assertThat(result.removed().fileCount()).isEqualTo(1);
-    assertThat(engine.merge(table, source, KEY).commit(BatchId.of("merge", 1)).duplicate())
+    assertThat(engine.mergeRows(table, source, KEY).commitBatch(BatchId.of("merge", 1)).duplicate())
         .isTrue();
   }
 
@@ -84,7 +84,7 @@ class RewriteTest extends WarehouseTest {
   void keepsColumnsThatSourceLacks() {
     Table table = createFilledTable();
     engine
-        .merge(
+        .mergeRows(
             table, RowSource.ofRows(List.of("v", "id"), List.of(List.of(7, 3), List.of(8, 4))), KEY)
         .commitWithoutBatchId();
     assertThat(readTable()).contains("3|b|7", "4|NULL|8").hasSize(6);
@@ -95,19 +95,19 @@ class RewriteTest extends WarehouseTest {
     Table table = createTable("rowid int, file_index int, source_row int, s int, t int, k int");
     appendRows(table, List.of(5, 5, 5, 5, 5, 5), List.of(6, 6, 6, 6, 6, 6));
     engine
-        .merge(
+        .mergeRows(
             table,
             createSource(List.of(5, 9, 9, 9, 9, 5), List.of(0, 0, 0, 0, 0, 0)),
             List.of("rowid", "k"))
         .commitWithoutBatchId();
-    engine.delete(table, "file_index + 0 = 6").commitWithoutBatchId();
+    engine.deleteRows(table, "file_index + 0 = 6").commitWithoutBatchId();
     assertThat(readTable()).containsExactly("0|0|0|0|0|0", "5|9|9|9|9|5");
   }
 
   @Test
   void rejectsTwoSourceRowsForOneKey() {
     Job job =
-        engine.merge(
+        engine.mergeRows(
             createFilledTable(), createSource(createRow(1, "a", 1), createRow(1, "b", 2)), KEY);
     assertThatThrownBy(job::commitWithoutBatchId)
         .isInstanceOf(IllegalArgumentException.class)
@@ -130,7 +130,7 @@ class RewriteTest extends WarehouseTest {
     appendFile(table, directory.resolve("old/a.parquet"));
     Path updates =
         writeParquet("new.parquet", "SELECT " + key + " AS id, 1 AS v FROM range(0, 9000, 3) r(i)");
-    engine.merge(table, RowSource.ofFiles(List.of(updates)), KEY).commitWithoutBatchId();
+    engine.mergeRows(table, RowSource.ofFiles(List.of(updates)), KEY).commitWithoutBatchId();
     assertThat(queryRows("SELECT count(*), count_if(v = 1)::BIGINT FROM t"))
         .containsExactly(List.of(7000L, 3000L));
   }
@@ -143,7 +143,7 @@ class RewriteTest extends WarehouseTest {
     String rows = "SELECT i AS id, repeat('%s', 100) || i AS payload FROM range(%s) r(i)";
     appendFile(table, writeParquet("old.parquet", rows.formatted("a", "2000000")));
     Path updates = writeParquet("new.parquet", rows.formatted("b", "500000, 2500000"));
-    engine.merge(table, RowSource.ofFiles(List.of(updates)), KEY).commitWithoutBatchId();
+    engine.mergeRows(table, RowSource.ofFiles(List.of(updates)), KEY).commitWithoutBatchId();
     assertThat(
             queryRows("SELECT count(*), count(*) FILTER (payload = repeat('b', 100) || id) FROM t"))
         .containsExactly(List.of(2_500_000L, 2_000_000L));
@@ -159,9 +159,9 @@ class RewriteTest extends WarehouseTest {
             "SELECT i AS id, i % 2 AS tag, sha256(i::VARCHAR) AS payload FROM range(1200000) r(i)"));
     assertThat(listFiles(table)).hasSize(2).allMatch(file -> file.getByteCount() > 16 << 20);
     engine
-        .merge(table, createSource(List.of(0, 0, "kept"), List.of(1, 2, "moved")), KEY)
+        .mergeRows(table, createSource(List.of(0, 0, "kept"), List.of(1, 2, "moved")), KEY)
         .commitWithoutBatchId();
-    engine.delete(table, "id IN (2, 3)").commitWithoutBatchId();
+    engine.deleteRows(table, "id IN (2, 3)").commitWithoutBatchId();
 
     assertThat(
             queryRows("SELECT id, payload FROM t WHERE (tag = 0 OR tag = 2) AND id < 4 ORDER BY 1"))
@@ -177,16 +177,16 @@ class RewriteTest extends WarehouseTest {
     for (DataFile file : table.getSnapshot().scanFiles(Predicates.equal("tag", "a"))) {
       Files.delete(Path.of(table.getLocation(file)));
     }
-    engine.delete(table, "tag = 'a' OR v < 5 -- comment").commitWithoutBatchId();
+    engine.deleteRows(table, "tag = 'a' OR v < 5 -- comment").commitWithoutBatchId();
     assertThat(readTable()).containsExactly("NULL|b|NULL");
   }
 
   @Test
   void recordsBatchOfDeleteThatMatchesNothing() {
     Table table = createFilledTable();
-    engine.delete(table, "id = 50").commit(BatchId.of("delete", 1));
+    engine.deleteRows(table, "id = 50").commitBatch(BatchId.of("delete", 1));
     appendRows(table, createRow(50, "a", 0));
-    engine.delete(table, "id = 50").commit(BatchId.of("delete", 1));
+    engine.deleteRows(table, "id = 50").commitBatch(BatchId.of("delete", 1));
     assertThat(readTable()).contains("50|a|0");
   }
 
@@ -204,7 +204,7 @@ class RewriteTest extends WarehouseTest {
         "id = 'x'"
       })
   void rejectsInvalidCondition(String condition) {
-    Job job = engine.delete(createFilledTable(), condition);
+    Job job = engine.deleteRows(createFilledTable(), condition);
     assertThatThrownBy(job::commitWithoutBatchId).isInstanceOf(IllegalArgumentException.class);
     assertThat(readTable()).hasSize(5);
   }
@@ -213,12 +213,12 @@ class RewriteTest extends WarehouseTest {
   void overwritesOnlyWithRowsThatSatisfyCondition() {
     Table table = createFilledTable();
     Job invalid =
-        engine.overwrite(
+        engine.overwriteRows(
             table, createSource(createRow(7, "a", 1), createRow(8, "b", 1)), "tag = 'a'");
     assertThatThrownBy(invalid::commitWithoutBatchId)
         .hasMessageContaining("row 2 does not satisfy (tag = 'a')");
     engine
-        .overwrite(table, createSource(createRow(7, "a", 1)), "tag = 'a' AND id % 2 = 1")
+        .overwriteRows(table, createSource(createRow(7, "a", 1)), "tag = 'a' AND id % 2 = 1")
         .commitWithoutBatchId();
     assertThat(readTable()).containsExactly("100|a|0", "2|a|0", "3|b|0", "7|a|1", "NULL|b|NULL");
   }
@@ -228,12 +228,12 @@ class RewriteTest extends WarehouseTest {
     Table table = createFilledTable();
     interleaveActions(
         () -> appendRows(table, createRow(4, "x", 0), createRow(5, "x", 0)),
-        () -> engine.delete(table, "id IN (1, 5)").commitWithoutBatchId());
+        () -> engine.deleteRows(table, "id IN (1, 5)").commitWithoutBatchId());
     RowSource source =
         RowSource.ofRows(
             List.of("id", "v"),
             List.of(List.of(1, 9), List.of(3, 9), List.of(4, 9), List.of(5, 9)));
-    JobResult result = engine.merge(table, source, KEY).commitWithoutBatchId();
+    JobResult result = engine.mergeRows(table, source, KEY).commitWithoutBatchId();
 
     assertThat(result.roundCount()).isEqualTo(3);
     assertThat(readTable())
@@ -254,7 +254,7 @@ class RewriteTest extends WarehouseTest {
           }
           interleaving.reportProgress(phase, completedCount, totalCount);
         };
-    engine.delete(table, "id % 2 = 1").commitWithoutBatchId();
+    engine.deleteRows(table, "id % 2 = 1").commitWithoutBatchId();
     assertThat(processedCounts).containsExactly(3L, 1L);
     assertThat(readTable()).containsExactly("100|a|0", "2|a|0", "NULL|b|NULL");
   }
@@ -265,7 +265,7 @@ class RewriteTest extends WarehouseTest {
     Runnable append = () -> appendRows(table, createRow(1, "a", 0));
     interleaveActions(append, append);
     Job job =
-        engine.merge(
+        engine.mergeRows(
             table,
             createSource(createRow(1, "a", 9)),
             KEY,
@@ -289,7 +289,7 @@ class RewriteTest extends WarehouseTest {
     RowSource source = RowSource.ofRows(List.of("id", "v"), List.of(List.of(1, 9)));
     JobResult merge =
         engine
-            .merge(table, source, KEY, new RedoPolicy(Duration.ofSeconds(30), 2))
+            .mergeRows(table, source, KEY, new RedoPolicy(Duration.ofSeconds(30), 2))
             .commitWithoutBatchId();
 
     assertThat(delayed.join().version()).isGreaterThan(merge.version());
@@ -301,10 +301,10 @@ class RewriteTest extends WarehouseTest {
     Table table = createFilledTable();
     interleaveActions(
         () -> {
-          table.alter(SchemaChange.addColumn("note", PrimitiveType.STRING));
+          table.alterTable(SchemaChange.addColumn("note", PrimitiveType.STRING));
           appendRows(table, createRow(1, "a", 0, "x"), createRow(2, "a", 0, "kept"));
         });
-    engine.delete(table, "id = 1").commitWithoutBatchId();
+    engine.deleteRows(table, "id = 1").commitWithoutBatchId();
     assertThat(readTable()).contains("2|a|0|kept").noneMatch(row -> row.startsWith("1|"));
   }
 
@@ -320,7 +320,7 @@ class RewriteTest extends WarehouseTest {
                 .containsExactly(3L, 1));
     assertThat(
             engine
-                .merge(table, createSource(createRow(1, "a", 9)), List.of("id", "tag"))
+                .mergeRows(table, createSource(createRow(1, "a", 9)), List.of("id", "tag"))
                 .commitWithoutBatchId()
                 .roundCount())
         .isEqualTo(1);

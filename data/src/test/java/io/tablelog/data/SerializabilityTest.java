@@ -147,22 +147,23 @@ class SerializabilityTest extends WarehouseTest {
       // Schema changes have no batch id, and a rerun could reuse the name of a dropped column.
       return handle -> {
         if (!attempted.getAndSet(true)) {
-          handle.alter(change);
+          handle.alterTable(change);
         }
       };
     }
     if (choice == 4) {
       long version = Math.max(1, snapshot.getVersion() - random.nextInt(5));
       referenceStatements.put(batch, "DELETE FROM t; INSERT INTO t FROM version" + version);
-      return handle -> recordVersion(batch, handle.restore(version, batch).version());
+      return handle -> recordVersion(batch, handle.restoreVersion(version, batch).version());
     }
     RandomOperation operation =
         choice == 5
             ? generateImport(snapshot, batch, random)
-            : RandomOperation.generate(engine, snapshot.getDefinition().getSchema(), random);
+            : RandomOperation.generateOperation(
+                engine, snapshot.getDefinition().getSchema(), random);
     referenceStatements.put(batch, operation.referenceSql());
     return handle ->
-        recordVersion(batch, operation.jobFactory().apply(handle).commit(batch).version());
+        recordVersion(batch, operation.jobFactory().apply(handle).commitBatch(batch).version());
   }
 
   private synchronized RandomOperation generateImport(
@@ -217,7 +218,7 @@ class SerializabilityTest extends WarehouseTest {
       String query = "SELECT row(%s)::VARCHAR FROM t ORDER BY 1";
       List<Object> actual =
           engine
-              .query(catalog, query.formatted(Sql.joinNames(fields)), unused -> snapshot)
+              .runQuery(catalog, query.formatted(Sql.joinNames(fields)), unused -> snapshot)
               .readAllRows()
               .stream()
               .map(row -> row.get(0))

@@ -50,7 +50,7 @@ final class StoredFormatTest extends WarehouseTest {
         Files.exists(tableDirectory.resolve(LogFile.getKey(sequence)));
         sequence++) {
       byte[] bytes = Files.readAllBytes(tableDirectory.resolve(LogFile.getKey(sequence)));
-      records.addAll(LogFile.decode(sequence, bytes).body().getRecordsList());
+      records.addAll(LogFile.decodeBytes(sequence, bytes).body().getRecordsList());
     }
 
     assertThat(records)
@@ -70,7 +70,7 @@ final class StoredFormatTest extends WarehouseTest {
   void readsRowsVersionsAndBatches() {
     Table table = catalog.loadTable(FormatFixture.TABLE);
 
-    assertThat(table.verify().problems()).isEmpty();
+    assertThat(table.verifyTable().problems()).isEmpty();
     assertThat(readRows())
         .containsExactly(
             "1 a 1.25 2027-01-01 0.5",
@@ -99,15 +99,15 @@ final class StoredFormatTest extends WarehouseTest {
   @Test
   void acceptsNewCommitsAndCheckpoints() {
     Table table = catalog.loadTable(FormatFixture.TABLE);
-    engine.delete(table, "id < 4").commit(BatchId.of("delete", 2));
+    engine.deleteRows(table, "id < 4").commitBatch(BatchId.of("delete", 2));
 
-    assertThat(table.checkpoint()).isTrue();
+    assertThat(table.writeCheckpoint()).isTrue();
     assertThat(readRows()).containsExactly("4 b 5.00 2027-01-04 2.0");
-    assertThat(table.verify().problems()).isEmpty();
+    assertThat(table.verifyTable().problems()).isEmpty();
   }
 
   private List<String> readRows() {
-    try (QueryResult result = engine.query(catalog, ROWS)) {
+    try (QueryResult result = engine.runQuery(catalog, ROWS)) {
       return result.readAllRows().stream().map(row -> (String) row.get(0)).toList();
     }
   }

@@ -38,7 +38,7 @@ abstract class WarehouseTest {
 
   @BeforeEach
   void openWarehouse() throws SQLException {
-    catalog = Catalog.open(directory.resolve("warehouse").toString());
+    catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
     engine = configureEngine().build();
     reference =
         DriverManager.getConnection("jdbc:duckdb:;threads=2;autoinstall_known_extensions=false");
@@ -64,7 +64,7 @@ abstract class WarehouseTest {
   }
 
   Table createTable(String schema, String... partitionColumns) {
-    return catalog.createTable("t", TableDefinition.parse(schema, partitionColumns));
+    return catalog.createTable("t", TableDefinition.parseText(schema, partitionColumns));
   }
 
   static List<Object> createRow(Object... values) {
@@ -77,16 +77,16 @@ abstract class WarehouseTest {
 
   @CanIgnoreReturnValue
   JobResult appendRows(Table table, List<?>... rows) {
-    return engine.append(table, createSource(rows)).commitWithoutBatchId();
+    return engine.appendRows(table, createSource(rows)).commitWithoutBatchId();
   }
 
   @CanIgnoreReturnValue
   JobResult appendFile(Table table, Path path) {
-    return engine.append(table, RowSource.ofFiles(List.of(path))).commitWithoutBatchId();
+    return engine.appendRows(table, RowSource.ofFiles(List.of(path))).commitWithoutBatchId();
   }
 
   List<List<Object>> queryRows(String sql) {
-    return engine.query(catalog, sql).readAllRows();
+    return engine.runQuery(catalog, sql).readAllRows();
   }
 
   /** Returns all rows of table "t", sorted, in DuckDB's text form. */

@@ -58,7 +58,7 @@ final class RowConverter {
       Field column = columns.get(index);
       Object value = values[index];
       partition =
-          partition.append(
+          partition.appendValue(
               column.id(),
               value == null
                   ? null

@@ -27,7 +27,7 @@ abstract class FlinkFixture {
 
   @BeforeEach
   void openCatalog() {
-    catalog = Catalog.open(getWarehouse());
+    catalog = Catalog.openWarehouse(getWarehouse());
   }
 
   @AfterEach

@@ -22,7 +22,7 @@ class GuideIT extends FlinkFixture {
 
   @Test
   void runsExamples() throws Exception {
-    catalog.createTable("clicks", TableDefinition.parse("id bigint, page string", "page"));
+    catalog.createTable("clicks", TableDefinition.parseText("id bigint, page string", "page"));
     String warehouse = getWarehouse();
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(2, createConfiguration());

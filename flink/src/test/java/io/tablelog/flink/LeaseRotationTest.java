@@ -19,7 +19,7 @@ class LeaseRotationTest extends FlinkFixture {
   @Test
   @SuppressWarnings("NullAway") // The writer does not use a row's context.
   void replacesLeaseOfRunningWriterAndKeepsEarlierFilesCommittable() throws Exception {
-    TableDefinition definition = TableDefinition.parse("id bigint");
+    TableDefinition definition = TableDefinition.parseText("id bigint");
     Table table = catalog.createTable("t", definition);
     Duration leaseTimeout = Duration.ofMillis(400);
     List<DataFile> files = new ArrayList<>();
@@ -36,7 +36,7 @@ class LeaseRotationTest extends FlinkFixture {
       }
     }
     assertThat(files)
-        .map(file -> Upload.parse(file.getPath()).orElseThrow().leaseId())
+        .map(file -> Upload.parseKey(file.getPath()).orElseThrow().leaseId())
         .doesNotHaveDuplicates();
     table.commitFiles(files, BatchId.of("writer", 0));
     assertThat(queryTable("t", "id")).containsExactlyInAnyOrder("0", "1", "2");

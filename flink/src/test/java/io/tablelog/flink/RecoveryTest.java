@@ -40,7 +40,7 @@ class RecoveryTest extends FlinkFixture {
 
   @BeforeEach
   void createTable() {
-    table = catalog.createTable("t", TableDefinition.parse("id bigint not null, p int", "p"));
+    table = catalog.createTable("t", TableDefinition.parseText("id bigint not null, p int", "p"));
     REMAINING_FAILURES.set(0);
   }
 
@@ -230,7 +230,7 @@ class RecoveryTest extends FlinkFixture {
   void commitsPendingFilesAfterDowntimeAndCleanup() throws Exception {
     String savepoint = cancelWithPendingFiles();
     assertThat(table.getLeases()).extracting(LeaseInfo::timeout).containsOnly(Duration.ofDays(7));
-    table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true));
+    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true));
     JobClient job = startJob(createSink(), 1, Long.MAX_VALUE / 2, restoreFrom(savepoint));
     waitForVersion(3);
     stopJob(job);

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class RowFormatTest extends FlinkFixture {
   private static final TableDefinition ALL_TYPES =
-      TableDefinition.parse(
+      TableDefinition.parseText(
           "flag boolean, i int, f float, d double, s string, bytes binary, day date, ts timestamp, ntz timestamp_ntz, small decimal(5, 2), large decimal(30, 3),"
               + " nested struct<ids list<bigint>, counts map<string, int>>",
           "flag",
@@ -98,7 +98,7 @@ class RowFormatTest extends FlinkFixture {
   @Test
   void rejectsRowsThatTheTableCannotHold() {
     RowConverter converter =
-        new RowConverter(TableDefinition.parse("id int not null, price decimal(4, 2)"));
+        new RowConverter(TableDefinition.parseText("id int not null, price decimal(4, 2)"));
     Row unknownField = Row.withNames();
     unknownField.setField("other", 1);
     Map.of(

@@ -50,13 +50,13 @@ public final class FileStores implements AutoCloseable {
             matcher.group(1),
             root ->
                 new HedgingObjectStore(
-                    ObjectStores.open(root, environment), SystemScheduler.getInstance()));
+                    ObjectStores.openStore(root, environment), SystemScheduler.getInstance()));
     return new StoredFile(store, matcher.group(2));
   }
 
   /** Opens a directory or URI with the same S3 settings. The caller closes it. */
   public ObjectStore openDirectory(String location) {
-    return ObjectStores.open(location, environment);
+    return ObjectStores.openStore(location, environment);
   }
 
   @Override

@@ -29,7 +29,7 @@ public abstract class Job {
    * @throws io.tablelog.client.CommitOutcomeUnknownException if it may have happened: run the job
    *     again with the same {@code batch}
    */
-  public final JobResult commit(BatchId batch) {
+  public final JobResult commitBatch(BatchId batch) {
     Optional<CommittedBatch> original = table.findBatch(batch);
     if (original.isEmpty()) {
       return runWithRetries(batch);
@@ -39,10 +39,10 @@ public abstract class Job {
         original.get().batch().equals(batch)
             ? new Committed(original.get().version(), true)
             : table.commitFiles(List.of(), batch);
-    return JobResult.create(committed, List.of(), List.of(), 0);
+    return JobResult.createResult(committed, List.of(), List.of(), 0);
   }
 
-  /** Runs the job like {@link #commit}, but a rerun applies the change a second time. */
+  /** Runs the job like {@link #commitBatch}, but a rerun applies the change a second time. */
   public final JobResult commitWithoutBatchId() {
     return runWithRetries(null);
   }

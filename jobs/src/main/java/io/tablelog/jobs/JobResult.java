@@ -16,7 +16,7 @@ import java.util.Collection;
  */
 public record JobResult(
     long version, boolean duplicate, FileTotals added, FileTotals removed, int roundCount) {
-  public static JobResult create(
+  public static JobResult createResult(
       Committed committed,
       Collection<DataFile> added,
       Collection<DataFile> removed,

@@ -26,7 +26,7 @@ public final class Transfers {
     try {
       return future.get();
     } catch (ExecutionException e) {
-      Throwables.throwIfUnchecked(Futures.unwrap(requireNonNull(e.getCause())));
+      Throwables.throwIfUnchecked(Futures.unwrapFailure(requireNonNull(e.getCause())));
       throw new TablelogException("A storage request failed: " + e.getCause(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

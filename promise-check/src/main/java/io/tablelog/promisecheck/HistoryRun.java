@@ -64,7 +64,7 @@ final class HistoryRun {
                 survivors,
                 deployment.listUnexpectedExits(),
                 faultCounts));
-        Verification verification = table.verify();
+        Verification verification = table.verifyTable();
         Preconditions.checkState(
             verification.isValid(), "The final check failed: %s", verification);
       }
@@ -77,13 +77,13 @@ final class HistoryRun {
     waitUntil(
         "the expiry of all old versions and client leases",
         () -> {
-          table.cleanup(Workload.CLEANUP_OPTIONS);
+          table.runCleanup(Workload.CLEANUP_OPTIONS);
           Snapshot head = table.getSnapshot();
           return head.getOldestRetainedVersion() == head.getVersion()
               && table.getLeases().stream()
                   .noneMatch(lease -> lease.timeout().compareTo(Workload.LEASE_TIMEOUT) <= 0);
         });
-    table.cleanup(Workload.CLEANUP_OPTIONS.withFullSweep(true));
+    table.runCleanup(Workload.CLEANUP_OPTIONS.withFullSweep(true));
   }
 
   private static List<String> listDataKeys(Table table) {
@@ -91,7 +91,7 @@ final class HistoryRun {
     ListPage page;
     do {
       String lastKey = keys.isEmpty() ? "" : keys.get(keys.size() - 1);
-      page = table.getObjectStore().list("data/", lastKey).join();
+      page = table.getObjectStore().listObjects("data/", lastKey).join();
       page.objects().forEach(object -> keys.add(object.key()));
     } while (page.truncated());
     return keys;

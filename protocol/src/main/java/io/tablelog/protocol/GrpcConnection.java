@@ -79,7 +79,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
     return sendCall(commitChannel, TablesGrpc.getCommitMethod(), request, CALL_TIMEOUT);
   }
 
@@ -90,7 +90,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ReadResponse> read(ReadRequest request) {
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
     return sendCall(chooseReadChannel(), TablesGrpc.getReadMethod(), request, CALL_TIMEOUT);
   }
 
@@ -100,7 +100,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> ping() {
+  public CompletableFuture<Void> pingServer() {
     // The caller paces its probes; gRPC's own backoff would hide a restart for up to two minutes.
     listChannels().forEach(ManagedChannel::resetConnectBackoff);
     return sendCall(
@@ -112,7 +112,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   }
 
   /** Asks the server to stand by for {@code table}. */
-  public CompletableFuture<Void> follow(String table) {
+  public CompletableFuture<Void> followTable(String table) {
     return sendCall(
             commitChannel,
             TablesGrpc.getFollowMethod(),

@@ -62,12 +62,12 @@ public final class TableServer implements AutoCloseable {
     ObjectStore store =
         settings
             .objectStore()
-            .orElseGet(() -> ObjectStores.open(settings.warehouse(), settings.environment()));
+            .orElseGet(() -> ObjectStores.openStore(settings.warehouse(), settings.environment()));
     if (settings.objectStore().isEmpty()) {
       closeSteps.push(store::close);
     }
     if (settings.warmsUp()) {
-      WarmUp.run(store, scheduler);
+      WarmUp.runWarmUp(store, scheduler);
     }
 
     RpcListener rpc =
@@ -122,7 +122,7 @@ public final class TableServer implements AutoCloseable {
    * @throws IOException if a port cannot be bound
    * @throws IllegalArgumentException if a setting, or a file that it names, is not valid
    */
-  public static TableServer start(ServerSettings settings) throws IOException {
+  public static TableServer startServer(ServerSettings settings) throws IOException {
     Deque<Runnable> closeSteps = new ArrayDeque<>();
     try {
       TableServer server = new TableServer(settings, closeSteps);
@@ -171,7 +171,7 @@ public final class TableServer implements AutoCloseable {
     }
     TokenFile tokens = new TokenFile(settings.tokenFile().get());
     closeSteps.push(
-        PeriodicTask.start(
+        PeriodicTask.startTask(
                 scheduler,
                 TOKEN_RELOAD_INTERVAL,
                 () -> scheduler.getBackgroundExecutor().execute(tokens::reloadPolicy))

@@ -49,16 +49,16 @@ final class WarmUp {
   private WarmUp() {}
 
   /** Writes nothing to {@code warehouse}. A failure only makes the first requests slower. */
-  static void run(ObjectStore warehouse, Scheduler scheduler) throws IOException {
+  static void runWarmUp(ObjectStore warehouse, Scheduler scheduler) throws IOException {
     for (int index = 0; index < STORAGE_CONNECTION_COUNT; index++) {
-      var unused = warehouse.get(TABLE + "/log_hint");
+      var unused = warehouse.getObject(TABLE + "/log_hint");
     }
     if (COMPILED.getAndSet(true)) {
       return;
     }
     ObjectStore memory = new MemoryObjectStore(scheduler::getWallTime);
     try (TableServer server =
-            TableServer.start(
+            TableServer.startServer(
                 ServerSettings.builder(TABLE)
                     .setObjectStore(memory)
                     .setWarmsUp(false)
@@ -76,15 +76,15 @@ final class WarmUp {
                 .build()) {
       AsyncTable table =
           catalog
-              .createTable(TABLE, TableDefinition.parse("id bigint, tag string", "tag"))
+              .createTable(TABLE, TableDefinition.parseText("id bigint, tag string", "tag"))
               .getAsync();
       long endNanos = scheduler.getNanoTime() + TIME_LIMIT.toNanos();
       AtomicLong batchNumber = new AtomicLong();
-      Futures.collect(
+      Futures.collectResults(
               IntStream.range(0, CLIENT_COUNT)
                   .mapToObj(
                       client ->
-                          Futures.loop(
+                          Futures.repeatStep(
                               () ->
                                   appendAndPlan(
                                           table,
@@ -117,7 +117,7 @@ final class WarmUp {
                       .addPartitionValue(fields.get(1).id(), Value.ofString(tag))
                       .addStatistics(new ColumnStatistics(fields.get(0).id(), 0, 0, id, id))
                       .build());
-              return append.commitAsync(batch);
+              return append.commitBatchAsync(batch);
             })
         .thenCompose(
             committed ->

@@ -61,10 +61,10 @@ class FailoverTest extends ServerFixture {
   void survivesAPausedCommitterThatResumes() throws Exception {
     startWriters(false);
     String paused = getCommitter();
-    proxies.get(paused).pause();
+    proxies.get(paused).pauseTraffic();
     waitForProgress();
     assertThat(getCommitter()).isNotEqualTo(paused);
-    proxies.get(paused).resume();
+    proxies.get(paused).resumeTraffic();
     checkHistory();
   }
 
@@ -171,6 +171,6 @@ class FailoverTest extends ServerFixture {
         .readHistory(1, table.getSnapshot().getVersion())
         .forEach(entry -> logged.put(entry.version(), entry.batch()));
     assertThat(logged).isEqualTo(acknowledged);
-    assertThat(table.verify().problems()).isEmpty();
+    assertThat(table.verifyTable().problems()).isEmpty();
   }
 }

@@ -74,11 +74,11 @@ final class IcebergCatalogTest extends ServerFixture {
     for (int step = 0; step < 60; step++) {
       String tag = "t" + random.nextInt(5);
       switch (step == 30 ? -1 : step == 45 ? -2 : random.nextInt(6)) {
-        case -1 -> table.alter(SchemaChange.renameColumn("id", "key"));
-        case -2 -> table.alter(SchemaChange.renameColumn("tag", "label"));
+        case -1 -> table.alterTable(SchemaChange.renameColumn("id", "key"));
+        case -2 -> table.alterTable(SchemaChange.renameColumn("tag", "label"));
         case 0 -> appendFiles(tag, 2_500);
         case 1 -> replacePartition(tag);
-        case 2 -> table.restore(Math.max(1, table.getSnapshot().getVersion() - 3));
+        case 2 -> table.restoreVersion(Math.max(1, table.getSnapshot().getVersion() - 3));
         default -> appendFiles(tag, 2);
       }
       org.apache.iceberg.Table loaded = readers.get(random.nextInt(2)).loadTable(IDENTIFIER);
@@ -109,7 +109,7 @@ final class IcebergCatalogTest extends ServerFixture {
     server.close();
     table = closeLater(configureClient().setDirectFallback(true).build()).loadTable(TABLE);
     replacePartition("a");
-    table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
     org.apache.iceberg.Table after =
         openReader(startServer(configureServer()), "client").loadTable(IDENTIFIER);
 
@@ -184,11 +184,12 @@ final class IcebergCatalogTest extends ServerFixture {
     replacePartition("a");
     CleanupOptions options = CleanupOptions.DEFAULT.withRetention(Duration.ZERO);
 
-    assertThat(table.cleanup(options).oldestRetainedVersion()).isLessThanOrEqualTo(exportedVersion);
+    assertThat(table.runCleanup(options).oldestRetainedVersion())
+        .isLessThanOrEqualTo(exportedVersion);
     assertThat(planLocations(loaded.newScan())).isEqualTo(expectedLocations);
 
     table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
-    assertThat(table.cleanup(options).orphanCount()).isEqualTo(3);
+    assertThat(table.runCleanup(options).orphanCount()).isEqualTo(3);
     assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
   }
 
@@ -287,7 +288,7 @@ final class IcebergCatalogTest extends ServerFixture {
     @Override
     public InputFile newInputFile(String location) {
       String key = location.substring(store.getLocation("").length());
-      return new InMemoryInputFile(location, store.get(key).join().orElseThrow().bytes());
+      return new InMemoryInputFile(location, store.getObject(key).join().orElseThrow().bytes());
     }
 
     @Override

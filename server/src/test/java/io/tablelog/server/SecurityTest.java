@@ -69,9 +69,10 @@ class SecurityTest extends ServerFixture {
   void enforcesEachRightAndRecordsThePrincipal() {
     Table written = openAs("stream").loadTable(TABLE);
     appendBatch(written, "writer", 1);
-    assertThatThrownBy(() -> written.alter(SchemaChange.renameColumn("id", "key")))
+    assertThatThrownBy(() -> written.alterTable(SchemaChange.renameColumn("id", "key")))
         .isInstanceOf(PermissionDeniedException.class);
-    assertThatThrownBy(() -> written.restore(1)).isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> written.restoreVersion(1))
+        .isInstanceOf(PermissionDeniedException.class);
     assertThatThrownBy(() -> openAs("stream").dropTable(TABLE))
         .isInstanceOf(PermissionDeniedException.class);
 
@@ -103,7 +104,8 @@ class SecurityTest extends ServerFixture {
 
   @Test
   void servesNeitherPlainTextNorAClientThatDistrustsIt() {
-    assertThatThrownBy(connect(server).ping()::join).hasCauseInstanceOf(ServiceException.class);
+    assertThatThrownBy(connectClient(server).pingServer()::join)
+        .hasCauseInstanceOf(ServiceException.class);
     GrpcConnection distrustful =
         closeLater(
             new GrpcConnection(
@@ -112,7 +114,7 @@ class SecurityTest extends ServerFixture {
                 new ConnectionSecurity(
                     Optional.of("admin-secret"), Optional.of(true), Optional.empty()),
                 Runnable::run));
-    assertThatThrownBy(distrustful.ping()::join).hasMessageContaining("certification path");
+    assertThatThrownBy(distrustful.pingServer()::join).hasMessageContaining("certification path");
   }
 
   @Test
@@ -178,7 +180,7 @@ class SecurityTest extends ServerFixture {
     TokenFile tokens = new TokenFile(file);
     Files.writeString(file, "[pasted_secret]");
     tokens.reloadPolicy();
-    assertThat(tokens.getPolicy().authenticate("admin-secret")).isPresent();
+    assertThat(tokens.getPolicy().authenticateToken("admin-secret")).isPresent();
     assertThatThrownBy(() -> new TokenFile(file))
         .isInstanceOf(IllegalArgumentException.class)
         .hasNoCause()

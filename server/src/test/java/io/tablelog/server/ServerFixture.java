@@ -32,7 +32,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(180)
 abstract class ServerFixture {
   static final String TABLE = "tags";
-  static final TableDefinition DEFINITION = TableDefinition.parse("id bigint, tag string", "tag");
+  static final TableDefinition DEFINITION =
+      TableDefinition.parseText("id bigint, tag string", "tag");
 
   final MemoryObjectStore store = new MemoryObjectStore(InstantSource.system());
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -57,7 +58,7 @@ abstract class ServerFixture {
   }
 
   final TableServer startServer(ServerSettings.Builder settings) throws IOException {
-    return closeLater(TableServer.start(settings.build()));
+    return closeLater(TableServer.startServer(settings.build()));
   }
 
   final CatalogBuilder configureClient(String... servers) {
@@ -72,7 +73,7 @@ abstract class ServerFixture {
     return closeLater(configureClient(server.getAddress()).build());
   }
 
-  final GrpcConnection connect(TableServer server) {
+  final GrpcConnection connectClient(TableServer server) {
     return closeLater(
         new GrpcConnection(
             server.getAddress(),
@@ -85,7 +86,7 @@ abstract class ServerFixture {
   @CanIgnoreReturnValue
   static DataFile writeFile(Table table, TableWrite write) {
     String path = write.getFileAllocator().allocatePath();
-    table.getObjectStore().put(path, new byte[0]).join();
+    table.getObjectStore().putObject(path, new byte[0]).join();
     DataFile file =
         DataFile.builder()
             .setPath(path)
@@ -101,7 +102,7 @@ abstract class ServerFixture {
   static Committed appendBatch(Table table, String writerId, long batchNumber) {
     try (Append append = table.beginAppend()) {
       writeFile(table, append);
-      return append.commit(BatchId.of(writerId, batchNumber));
+      return append.commitBatch(BatchId.of(writerId, batchNumber));
     }
   }
 

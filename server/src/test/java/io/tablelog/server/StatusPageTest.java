@@ -40,7 +40,7 @@ class StatusPageTest extends ServerFixture {
     try (Transaction merge = table.beginTransaction()) {
       merge.recordRead(Predicates.equal("tag", "a"));
       appendBatch(table, "stream", 1);
-      assertThatThrownBy(() -> merge.commit(BatchId.of("<i>merge</i>", 1)))
+      assertThatThrownBy(() -> merge.commitBatch(BatchId.of("<i>merge</i>", 1)))
           .isInstanceOf(CommitConflictException.class);
     }
     assertThat(renderPage(browser.get(), server.getHttpUri()))

@@ -46,7 +46,7 @@ class TableServerTest extends ServerFixture {
   void warmsUpWithoutWritingToTheWarehouse() throws IOException {
     TableServer server = startServer(configureServer().setWarmsUp(true));
     assertThat(fetchPath(server, "/readyz").statusCode()).isEqualTo(200);
-    assertThat(store.list("", "").join().objects()).isEmpty();
+    assertThat(store.listObjects("", "").join().objects()).isEmpty();
     assertThat(fetchPath(server, "/status.json").body()).contains("\"tables\":[]");
   }
 
@@ -68,8 +68,8 @@ class TableServerTest extends ServerFixture {
       writeFile(table, replace);
       replace.commitWithoutBatchId();
     }
-    waitUntil(() -> table.getObjectStore().head(removed.getPath()).join().isEmpty());
-    assertThat(table.verify().problems()).isEmpty();
+    waitUntil(() -> table.getObjectStore().headObject(removed.getPath()).join().isEmpty());
+    assertThat(table.verifyTable().problems()).isEmpty();
     assertThatThrownBy(() -> table.getSnapshotAt(2))
         .isInstanceOf(VersionUnavailableException.class);
   }
@@ -89,16 +89,16 @@ class TableServerTest extends ServerFixture {
       orphanKey = writeFile(table, abandoned).getPath();
     }
     // The pass that deletes the orphan decides on retention first.
-    waitUntil(() -> table.getObjectStore().head(orphanKey).join().isEmpty());
+    waitUntil(() -> table.getObjectStore().headObject(orphanKey).join().isEmpty());
     assertThat(table.getSnapshotAt(1).getFileCount()).isZero();
   }
 
   @Test
   void ignoresCancelledContextOfCaller() throws Exception {
-    GrpcConnection connection = connect(startServer(configureServer()));
+    GrpcConnection connection = connectClient(startServer(configureServer()));
     Context.CancellableContext context = Context.ROOT.withCancellation();
     context.cancel(null);
-    assertThat(context.call(connection::ping)).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(context.call(connection::pingServer)).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test
@@ -124,9 +124,9 @@ class TableServerTest extends ServerFixture {
   void refusesKeysOutsideTheTable() throws IOException {
     TableServer server = startServer(configureServer());
     openClient(server).createTable(TABLE, DEFINITION);
-    GrpcConnection connection = connect(server);
+    GrpcConnection connection = connectClient(server);
     assertFails(
-        connection.read(ReadRequest.newBuilder().setTable("tags/../other").build()),
+        connection.readSnapshot(ReadRequest.newBuilder().setTable("tags/../other").build()),
         ServiceException.Code.INVALID_REQUEST);
     CommitRequest.Builder request = CommitRequest.newBuilder().setTable(TABLE).setReadVersion(1);
     request
@@ -138,7 +138,7 @@ class TableServerTest extends ServerFixture {
         .setFileCount(1)
         .addPartsBuilder()
         .setKey("../other/log_hint");
-    assertFails(connection.commit(request.build()), ServiceException.Code.INVALID_REQUEST);
+    assertFails(connection.submitCommit(request.build()), ServiceException.Code.INVALID_REQUEST);
     assertFails(connection.checkConflicts(request.build()), ServiceException.Code.INVALID_REQUEST);
   }
 
@@ -169,12 +169,13 @@ class TableServerTest extends ServerFixture {
   void refusesRequestsBeyondTheRateWhileRetryingClientsSucceed() throws IOException {
     TableServer server =
         startServer(configureServer().setLimits(new ServerLimits(1000, 1 << 20, 5)));
-    GrpcConnection connection = connect(server);
+    GrpcConnection connection = connectClient(server);
     List<CompletableFuture<ReadResponse>> reads =
-        Stream.generate(() -> connection.read(ReadRequest.newBuilder().setTable(TABLE).build()))
+        Stream.generate(
+                () -> connection.readSnapshot(ReadRequest.newBuilder().setTable(TABLE).build()))
             .limit(900)
             .toList();
-    assertFails(Futures.collect(reads), ServiceException.Code.OVERLOADED);
+    assertFails(Futures.collectResults(reads), ServiceException.Code.OVERLOADED);
     assertThat(
             appendBatch(openClient(server).createTable(TABLE, DEFINITION), "writer", 1).version())
         .isEqualTo(2);
@@ -185,19 +186,21 @@ class TableServerTest extends ServerFixture {
     TableServer server =
         startServer(configureServer().setLimits(new ServerLimits(1000, 1 << 20, 100_000)));
     Table table = openClient(server).createTable(TABLE, DEFINITION);
-    GrpcConnection connection = connect(server);
+    GrpcConnection connection = connectClient(server);
     ReadRequest large =
         ReadRequest.newBuilder()
             .setTable(TABLE)
             .setPredicate(
-                Predicates.equal("tag", "x".repeat(2 << 20)).bind(DEFINITION.getSchema()).toProto())
+                Predicates.equal("tag", "x".repeat(2 << 20))
+                    .bindToSchema(DEFINITION.getSchema())
+                    .toProto())
             .build();
     List<CompletableFuture<ReadResponse>> reads =
-        Stream.generate(() -> connection.read(large)).limit(32).toList();
+        Stream.generate(() -> connection.readSnapshot(large)).limit(32).toList();
     appendBatch(table, "writer", 1);
-    assertFails(Futures.collect(reads), ServiceException.Code.OVERLOADED);
+    assertFails(Futures.collectResults(reads), ServiceException.Code.OVERLOADED);
     waitUntil(() -> fetchPath(server, "/metrics").body().contains("tablelog_buffered_bytes 0.0"));
-    assertThat(connection.read(large).join().getVersion()).isEqualTo(2);
+    assertThat(connection.readSnapshot(large).join().getVersion()).isEqualTo(2);
   }
 
   @Test

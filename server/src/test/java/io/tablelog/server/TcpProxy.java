@@ -33,11 +33,11 @@ final class TcpProxy implements AutoCloseable {
   }
 
   /** Holds all bytes, as the kernel does for a stopped process. */
-  void pause() {
+  void pauseTraffic() {
     resumed = new CompletableFuture<>();
   }
 
-  void resume() {
+  void resumeTraffic() {
     resumed.complete(null);
   }
 
@@ -48,7 +48,7 @@ final class TcpProxy implements AutoCloseable {
     for (Socket socket : sockets) {
       socket.close();
     }
-    resume();
+    resumeTraffic();
     threads.shutdown();
   }
 

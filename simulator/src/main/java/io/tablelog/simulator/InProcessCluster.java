@@ -27,7 +27,7 @@ public final class InProcessCluster implements AutoCloseable {
   /**
    * Starts nodes on loopback, with their data under {@code directory}, and waits until all vote.
    */
-  public static InProcessCluster start(
+  public static InProcessCluster startCluster(
       int nodeCount, Path directory, LatencyProfile profile, String... buckets) throws IOException {
     InProcessCluster cluster =
         new InProcessCluster(
@@ -61,7 +61,7 @@ public final class InProcessCluster implements AutoCloseable {
   /** Starts a stopped node on its old port and directory. It catches up in the background. */
   public synchronized void startNode(int nodeIndex) throws IOException {
     checkArgument(!runningNodes.containsKey(nodeIndex), "Node %s is running", nodeIndex);
-    runningNodes.put(nodeIndex, StorageNode.start(settings.get(nodeIndex)));
+    runningNodes.put(nodeIndex, StorageNode.startNode(settings.get(nodeIndex)));
   }
 
   /** Stops a node if it is running. */

@@ -101,7 +101,7 @@ public final class StorageNode implements AutoCloseable {
    *
    * @throws IOException if the port is taken, or the directory is in use or belongs to another node
    */
-  public static StorageNode start(StorageNodeSettings settings) throws IOException {
+  public static StorageNode startNode(StorageNodeSettings settings) throws IOException {
     int nodeCount = settings.endpoints().size();
     Optional<List<Integer>> peers = new Topology(nodeCount).findPeers(settings.nodeIndex());
     String identity = "node " + settings.nodeIndex() + " of " + nodeCount;

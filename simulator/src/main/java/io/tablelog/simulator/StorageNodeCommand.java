@@ -115,7 +115,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
   /** Runs until the process is terminated. No shutdown step is needed: SIGKILL is as safe. */
   @Override
   public Integer call() throws InterruptedException {
-    try (StorageNode node = StorageNode.start(createSettings())) {
+    try (StorageNode node = StorageNode.startNode(createSettings())) {
       spec.commandLine()
           .getErr()
           .println("Storage node " + nodeIndex + " listens on " + node.getEndpoint());

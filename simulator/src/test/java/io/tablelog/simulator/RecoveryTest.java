@@ -165,7 +165,7 @@ class RecoveryTest {
             LatencyProfile.NONE,
             List.of(BUCKET));
 
-    try (StorageNode otherNode = StorageNode.start(settings)) {
+    try (StorageNode otherNode = StorageNode.startNode(settings)) {
       new SimulatorAdmin(List.of(otherNode.getEndpoint())).waitUntilReady(READY_TIMEOUT);
 
       assertThat(getClient(0).putObject("key", "x").status()).isEqualTo(503);
@@ -173,7 +173,7 @@ class RecoveryTest {
   }
 
   private void startCluster(int nodeCount) throws IOException {
-    cluster = InProcessCluster.start(nodeCount, directory, LatencyProfile.NONE, BUCKET);
+    cluster = InProcessCluster.startCluster(nodeCount, directory, LatencyProfile.NONE, BUCKET);
   }
 
   private void startNodes(int... nodeIndexes) throws IOException {

@@ -39,7 +39,7 @@ class S3ProtocolTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = InProcessCluster.start(7, directory, LatencyProfile.NONE, BUCKET);
+    cluster = InProcessCluster.startCluster(7, directory, LatencyProfile.NONE, BUCKET);
     writer = new S3TestClient(cluster.getEndpoints().get(0));
     reader = new S3TestClient(cluster.getEndpoints().get(6));
   }

@@ -33,7 +33,7 @@ class SimulatorAdminTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
-    cluster = InProcessCluster.start(3, directory, LatencyProfile.NONE, BUCKET);
+    cluster = InProcessCluster.startCluster(3, directory, LatencyProfile.NONE, BUCKET);
     admin = cluster.getAdmin();
     client = new S3TestClient(cluster.getEndpoints().get(1));
   }

@@ -53,7 +53,7 @@ final class TableDefinitions {
           transform.describe());
       partitionColumns.add(transform.references()[0].fieldNames()[0]);
     }
-    return TableDefinition.create(schema, partitionColumns).withProperties(properties);
+    return TableDefinition.createDefinition(schema, partitionColumns).withProperties(properties);
   }
 
   static Column[] toColumns(TableDefinition definition) {

@@ -179,7 +179,7 @@ public final class TablelogCatalog
       throws NoSuchTableException {
     TableVersion head = loadHead(identifier);
     if (changes.length > 0) {
-      head.table().alter(TableDefinitions.convertChanges(head.getDefinition(), changes));
+      head.table().alterTable(TableDefinitions.convertChanges(head.getDefinition(), changes));
     }
     return loadTable(identifier);
   }

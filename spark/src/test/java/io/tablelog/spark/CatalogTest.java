@@ -20,7 +20,7 @@ class CatalogTest extends SparkFixture {
         "INSERT INTO t VALUES (1, 'a', 2)");
     TableDefinition definition = catalog.loadTable("t").getDefinition();
     assertThat(definition.getSchema())
-        .isEqualTo(Schema.parse("id bigint not null, \"a.b\" string, n int"));
+        .isEqualTo(Schema.parseText("id bigint not null, \"a.b\" string, n int"));
     assertThat(definition.getProperties()).containsEntry("team", "x");
     assertThat(queryRows("DESCRIBE t")).contains("id,bigint,key");
     assertThat(queryRows("SELECT * FROM t WHERE `a.b` = 'a'")).containsExactly("1,a,2");
@@ -33,7 +33,7 @@ class CatalogTest extends SparkFixture {
         .hasMessageContaining("TABLE_OR_VIEW_NOT_FOUND");
     runSql("CREATE TABLE t AS SELECT 7 AS other");
     catalog.dropTable("t");
-    catalog.createTable("t", TableDefinition.parse("third string"));
+    catalog.createTable("t", TableDefinition.parseText("third string"));
     runSql("INSERT INTO t VALUES ('x')");
     assertThat(queryRows("SELECT third FROM t")).containsExactly("x");
     runSql("DROP TABLE t", "DROP TABLE IF EXISTS t");

@@ -43,7 +43,7 @@ abstract class SparkFixture {
   void openSession() {
     spark = createSession();
     SparkSession.setActiveSession(spark);
-    catalog = Catalog.open(directory.resolve("warehouse").toString());
+    catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
   }
 
   SparkSession createSession() {

@@ -5,5 +5,5 @@ import java.io.IOException;
 /** A blocking operation that may access the file system. */
 @FunctionalInterface
 interface IoOperation<T> {
-  T run() throws IOException;
+  T runOperation() throws IOException;
 }

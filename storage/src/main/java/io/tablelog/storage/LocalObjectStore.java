@@ -49,7 +49,7 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<StoredObject>> get(String key) {
+  public CompletableFuture<Optional<StoredObject>> getObject(String key) {
     return submitIo(
         key,
         () ->
@@ -76,7 +76,7 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
+  public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
     return submitIo(
         key,
         () ->
@@ -95,7 +95,7 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> put(String key, byte[] bytes) {
+  public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     return submitWrite(
         key, () -> writer.replaceFile(resolveKey(key), path -> Files.write(path, bytes)));
   }
@@ -130,13 +130,13 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> delete(List<String> keys) {
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
     List<String> copiedKeys = List.copyOf(keys);
     return submitWrite("", () -> deleteFiles(copiedKeys.stream().map(this::resolveKey).toList()));
   }
 
   @Override
-  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
+  public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
     return submitIo(
         prefix,
         () ->
@@ -234,7 +234,7 @@ public final class LocalObjectStore implements ObjectStore {
     return executor.submitOperation(
         () -> {
           try {
-            return operation.run();
+            return operation.runOperation();
           } catch (IOException | InvalidPathException e) {
             throw new StorageException(
                 "File system operation failed for %s/%s: %s".formatted(root, key, e), false, e);

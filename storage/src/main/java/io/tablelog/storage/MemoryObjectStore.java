@@ -28,7 +28,7 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<StoredObject>> get(String key) {
+  public CompletableFuture<Optional<StoredObject>> getObject(String key) {
     return runNow(
         () ->
             findObject(key)
@@ -49,7 +49,7 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
+  public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
     return runNow(() -> findObject(key).map(object -> describeObject(key, object)));
   }
 
@@ -63,14 +63,14 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> put(String key, byte[] bytes) {
+  public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     return runNow(() -> validateKey(key))
         .thenAccept(validKey -> objects.put(validKey, createObject(bytes)));
   }
 
   @Override
   public CompletableFuture<Void> uploadFile(String key, Path source) {
-    return runNow(() -> Files.readAllBytes(source)).thenCompose(bytes -> put(key, bytes));
+    return runNow(() -> Files.readAllBytes(source)).thenCompose(bytes -> putObject(key, bytes));
   }
 
   @Override
@@ -79,13 +79,13 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> delete(List<String> keys) {
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
     return runNow(() -> keys.stream().map(ObjectKeys::validateKey).toList())
         .thenAccept(validKeys -> validKeys.forEach(objects::remove));
   }
 
   @Override
-  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
+  public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
     return runNow(
         () -> {
           ObjectKeys.validatePrefix(prefix);
@@ -149,7 +149,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
   private static <T> CompletableFuture<T> runNow(IoOperation<T> operation) {
     try {
-      return CompletableFuture.completedFuture(operation.run());
+      return CompletableFuture.completedFuture(operation.runOperation());
     } catch (StorageException e) {
       return CompletableFuture.failedFuture(e);
     } catch (IOException e) {

@@ -12,13 +12,14 @@ import java.util.concurrent.CompletableFuture;
  * <p>Methods do not throw: their futures fail with {@link StorageException}. An error is never
  * reported as an absent object. A key that violates {@link ObjectKeys} is a permanent error.
  *
- * <p>{@code get}, {@code getRange}, {@code head}, {@code createIfAbsent} and {@code put} make one
- * attempt with a timeout, so that the caller controls retries and hedging. The other operations
- * retry transient errors. Callers must not modify an array while a write of it is in progress.
+ * <p>{@code getObject}, {@code getRange}, {@code headObject}, {@code createIfAbsent} and {@code
+ * putObject} make one attempt with a timeout, so that the caller controls retries and hedging. The
+ * other operations retry transient errors. Callers must not modify an array while a write of it is
+ * in progress.
  */
 public interface ObjectStore extends AutoCloseable {
   /** Reads a whole object. The result is empty only if the store confirmed that it is absent. */
-  CompletableFuture<Optional<StoredObject>> get(String key);
+  CompletableFuture<Optional<StoredObject>> getObject(String key);
 
   /**
    * Reads {@code length} bytes from {@code offset}, or fewer if the object ends first. Fails with
@@ -27,7 +28,7 @@ public interface ObjectStore extends AutoCloseable {
   CompletableFuture<byte[]> getRange(String key, long offset, int length);
 
   /** Reads an object's size and modification time. The result is empty if it is absent. */
-  CompletableFuture<Optional<ObjectInfo>> head(String key);
+  CompletableFuture<Optional<ObjectInfo>> headObject(String key);
 
   /**
    * Atomically creates an object unless the key exists. Sends one request. Transient errors give
@@ -36,7 +37,7 @@ public interface ObjectStore extends AutoCloseable {
   CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes);
 
   /** Creates or replaces an object. After a retryable failure, the write may still take effect. */
-  CompletableFuture<Void> put(String key, byte[] bytes);
+  CompletableFuture<Void> putObject(String key, byte[] bytes);
 
   /** Creates or replaces an object with the content of the local file {@code source}. */
   CompletableFuture<Void> uploadFile(String key, Path source);
@@ -56,7 +57,7 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /** Deletes any number of keys, not atomically. Absent keys are ignored. */
-  CompletableFuture<Void> delete(List<String> keys);
+  CompletableFuture<Void> deleteObjects(List<String> keys);
 
   /**
    * Lists one page of the keys that start with {@code prefix}, at any depth, in {@link
@@ -64,7 +65,7 @@ public interface ObjectStore extends AutoCloseable {
    *
    * @param startAfter the last key of the previous page, or {@code ""} for the first page
    */
-  CompletableFuture<ListPage> list(String prefix, String startAfter);
+  CompletableFuture<ListPage> listObjects(String prefix, String startAfter);
 
   /**
    * Lists the sorted names, without slashes, of the immediate child directories that contain at

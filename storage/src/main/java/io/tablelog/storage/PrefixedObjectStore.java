@@ -20,8 +20,8 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<StoredObject>> get(String key) {
-    return store.get(directory + key);
+  public CompletableFuture<Optional<StoredObject>> getObject(String key) {
+    return store.getObject(directory + key);
   }
 
   @Override
@@ -30,8 +30,8 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
-    return store.head(directory + key).thenApply(info -> info.map(this::removePrefix));
+  public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
+    return store.headObject(directory + key).thenApply(info -> info.map(this::removePrefix));
   }
 
   @Override
@@ -40,8 +40,8 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> put(String key, byte[] bytes) {
-    return store.put(directory + key, bytes);
+  public CompletableFuture<Void> putObject(String key, byte[] bytes) {
+    return store.putObject(directory + key, bytes);
   }
 
   @Override
@@ -55,14 +55,14 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> delete(List<String> keys) {
-    return store.delete(keys.stream().map(key -> directory + key).toList());
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
+    return store.deleteObjects(keys.stream().map(key -> directory + key).toList());
   }
 
   @Override
-  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
+  public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
     return store
-        .list(directory + prefix, startAfter.isEmpty() ? "" : directory + startAfter)
+        .listObjects(directory + prefix, startAfter.isEmpty() ? "" : directory + startAfter)
         .thenApply(
             page ->
                 new ListPage(

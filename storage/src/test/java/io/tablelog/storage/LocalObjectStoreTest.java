@@ -52,7 +52,7 @@ class LocalObjectStoreTest extends ObjectStoreContract {
               String key = "shared/directory/" + index;
               putText(key, "x");
               assertThat(getText(key)).isEqualTo("x");
-              store.delete(List.of(key)).join();
+              store.deleteObjects(List.of(key)).join();
             });
     assertThat(store.listDirectories("").join()).isEmpty();
   }
@@ -60,7 +60,7 @@ class LocalObjectStoreTest extends ObjectStoreContract {
   @Test
   void reportsErrorWhenRootIsFile() throws IOException {
     Files.writeString(temporaryDirectory.resolve("store"), "not a directory");
-    assertThat(getFailure(store.get("log/1")).isRetryable()).isFalse();
+    assertThat(getFailure(store.getObject("log/1")).isRetryable()).isFalse();
     assertThat(getFailure(store.listDirectories("")).isRetryable()).isFalse();
   }
 

@@ -14,9 +14,9 @@ class MemoryObjectStoreTest extends ObjectStoreContract {
   @Test
   void completesSynchronouslyAndCopiesBytes() {
     byte[] bytes = {1};
-    assertThat(store.put("key", bytes)).isCompleted();
+    assertThat(store.putObject("key", bytes)).isCompleted();
     bytes[0] = 2;
-    store.get("key").join().orElseThrow().bytes()[0] = 3;
+    store.getObject("key").join().orElseThrow().bytes()[0] = 3;
     assertThat(store.getRange("key", 0, 1).join()).containsExactly(1);
   }
 }

@@ -40,22 +40,22 @@ public abstract class ObjectStoreContract {
 
   @Test
   void reportsAbsentObject() {
-    assertThat(store.get("a/b").join()).isEmpty();
-    assertThat(store.head("a/b").join()).isEmpty();
+    assertThat(store.getObject("a/b").join()).isEmpty();
+    assertThat(store.headObject("a/b").join()).isEmpty();
     assertThat(getFailure(store.getRange("a/b", 0, 1))).isInstanceOf(ObjectNotFoundException.class);
     assertThat(getFailure(store.downloadFile("a/b", temporaryDirectory.resolve("target"))))
         .isInstanceOf(ObjectNotFoundException.class);
     assertThat(temporaryDirectory.resolve("target")).doesNotExist();
-    assertThat(store.list("", "").join()).isEqualTo(new ListPage(List.of(), false));
+    assertThat(store.listObjects("", "").join()).isEqualTo(new ListPage(List.of(), false));
     assertThat(store.listDirectories("").join()).isEmpty();
   }
 
   @Test
   void reportsDirectoriesAndDescendantsOfObjectsAsAbsent() {
     putText("a/b", "x");
-    assertThat(store.get("a").join()).isEmpty();
-    assertThat(store.get("a/b/c").join()).isEmpty();
-    store.delete(List.of("a", "a/b/c")).join();
+    assertThat(store.getObject("a").join()).isEmpty();
+    assertThat(store.getObject("a/b/c").join()).isEmpty();
+    store.deleteObjects(List.of("a", "a/b/c")).join();
     assertThat(getText("a/b")).isEqualTo("x");
   }
 
@@ -64,10 +64,11 @@ public abstract class ObjectStoreContract {
     Instant startTime = Instant.now().minusSeconds(2);
     putText("a/b", "first");
     putText("a/b", "second");
-    StoredObject object = store.get("a/b").join().orElseThrow();
+    StoredObject object = store.getObject("a/b").join().orElseThrow();
     assertThat(object.bytes()).asString(UTF_8).isEqualTo("second");
     assertThat(object.lastModified()).isBetween(startTime, Instant.now().plusSeconds(2));
-    assertThat(store.head("a/b").join()).contains(new ObjectInfo("a/b", 6, object.lastModified()));
+    assertThat(store.headObject("a/b").join())
+        .contains(new ObjectInfo("a/b", 6, object.lastModified()));
   }
 
   @Test
@@ -118,7 +119,7 @@ public abstract class ObjectStoreContract {
   void failsPermanentlyForMissingLocalPath() {
     Path missingPath = temporaryDirectory.resolve("missing/file");
     assertThat(getFailure(store.uploadFile("key", missingPath)).isRetryable()).isFalse();
-    assertThat(store.get("key").join()).isEmpty();
+    assertThat(store.getObject("key").join()).isEmpty();
     putText("key", "x");
     assertThat(getFailure(store.downloadFile("key", missingPath)))
         .isNotInstanceOf(ObjectNotFoundException.class);
@@ -134,7 +135,7 @@ public abstract class ObjectStoreContract {
     assertThat(listKeys("a", "")).isEqualTo(keys.subList(0, 5));
     assertThat(listKeys("a/", "")).containsExactly("a/b/c", "a/c");
     assertThat(listKeys("a/", "a/b")).containsExactly("a/b/c", "a/c");
-    assertThat(store.list("a/c", "").join().objects().get(0).byteCount()).isEqualTo(3);
+    assertThat(store.listObjects("a/c", "").join().objects().get(0).byteCount()).isEqualTo(3);
     assertThat(store.listDirectories("").join()).containsExactly("a", "a.b");
     assertThat(store.listDirectories("a").join()).containsExactly("b");
     assertThat(store.listDirectories("a/").join()).containsExactly("b");
@@ -145,17 +146,17 @@ public abstract class ObjectStoreContract {
     List<String> keys = IntStream.range(0, 1100).mapToObj("data/%04d/file"::formatted).toList();
     for (int start = 0; start < keys.size(); start += 100) {
       keys.subList(start, start + 100).stream()
-          .map(key -> store.put(key, new byte[0]))
+          .map(key -> store.putObject(key, new byte[0]))
           .toList()
           .forEach(CompletableFuture::join);
     }
     putText("other", "x");
-    assertThat(store.list("data/", "").join().truncated()).isTrue();
+    assertThat(store.listObjects("data/", "").join().truncated()).isTrue();
     assertThat(listKeys("data/", "")).isEqualTo(keys);
     assertThat(store.listDirectories("data").join()).hasSameSizeAs(keys);
-    store.delete(keys).join();
-    store.delete(List.of("absent")).join();
-    store.delete(List.of()).join();
+    store.deleteObjects(keys).join();
+    store.deleteObjects(List.of("absent")).join();
+    store.deleteObjects(List.of()).join();
     assertThat(listKeys("", "")).containsExactly("other");
     assertThat(store.listDirectories("").join()).isEmpty();
   }
@@ -169,8 +170,8 @@ public abstract class ObjectStoreContract {
     assertThat(listKeys(name, "")).containsExactly(key);
     assertThat(store.listDirectories("").join()).containsExactly(name);
     assertThat(store.getLocation(key)).isEqualTo(store.getLocation("") + key);
-    store.delete(List.of(key)).join();
-    assertThat(store.get(key).join()).isEmpty();
+    store.deleteObjects(List.of(key)).join();
+    assertThat(store.getObject(key).join()).isEmpty();
   }
 
   @ParameterizedTest
@@ -178,12 +179,12 @@ public abstract class ObjectStoreContract {
   void rejectsInvalidKey(String key) {
     for (CompletableFuture<?> future :
         List.of(
-            store.get(key),
-            store.head(key),
-            store.put(key, new byte[1]),
+            store.getObject(key),
+            store.headObject(key),
+            store.putObject(key, new byte[1]),
             store.createIfAbsent(key, new byte[1]),
-            store.delete(List.of(key)),
-            store.list("../" + key, ""))) {
+            store.deleteObjects(List.of(key)),
+            store.listObjects("../" + key, ""))) {
       assertThat(getFailure(future)).hasMessageContaining("Invalid object key");
     }
   }
@@ -195,18 +196,19 @@ public abstract class ObjectStoreContract {
   }
 
   protected void putText(String key, String text) {
-    store.put(key, text.getBytes(UTF_8)).join();
+    store.putObject(key, text.getBytes(UTF_8)).join();
   }
 
   protected String getText(String key) {
-    return new String(store.get(key).join().orElseThrow().bytes(), UTF_8);
+    return new String(store.getObject(key).join().orElseThrow().bytes(), UTF_8);
   }
 
   private List<String> listKeys(String prefix, String startAfter) {
     List<String> keys = new ArrayList<>();
     ListPage page;
     do {
-      page = store.list(prefix, keys.isEmpty() ? startAfter : keys.get(keys.size() - 1)).join();
+      page =
+          store.listObjects(prefix, keys.isEmpty() ? startAfter : keys.get(keys.size() - 1)).join();
       page.objects().forEach(object -> keys.add(object.key()));
     } while (page.truncated());
     return keys;

@@ -6,7 +6,7 @@ class PrefixedObjectStoreTest extends ObjectStoreContract {
   @Override
   protected ObjectStore createStore() {
     ObjectStore parent = new MemoryObjectStore(InstantSource.system());
-    parent.put("tables/t2/sibling", new byte[1]).join();
+    parent.putObject("tables/t2/sibling", new byte[1]).join();
     return new PrefixedObjectStore(parent, "tables/t");
   }
 }

@@ -53,7 +53,7 @@ final class CheckedTable {
     this.model = cluster.model;
   }
 
-  static CompletableFuture<CheckedTable> load(Cluster cluster, Cluster.Client client) {
+  static CompletableFuture<CheckedTable> loadTable(Cluster cluster, Cluster.Client client) {
     return client
         .catalog()
         .loadTable(Cluster.TABLE)
@@ -66,7 +66,7 @@ final class CheckedTable {
 
   /** Writes one file for each tag in {@code rows}. Some files have no statistics. */
   CompletableFuture<List<DataFile>> writeFiles(FileAllocator allocator, List<Row> rows) {
-    return Futures.collect(
+    return Futures.collectResults(
         rows.stream()
             .collect(Collectors.groupingBy(Row::tag, TreeMap::new, Collectors.toList()))
             .values()
@@ -83,7 +83,7 @@ final class CheckedTable {
         file ->
             table
                 .getObjectStore()
-                .get(file.getPath())
+                .getObject(file.getPath())
                 .thenApply(
                     object ->
                         Row.decodeRows(
@@ -93,14 +93,14 @@ final class CheckedTable {
   }
 
   CompletableFuture<Committed> appendRows(BatchId batch, List<Row> rows) {
-    return prepareAppend(rows).thenCompose(append -> append.commit(batch));
+    return prepareAppend(rows).thenCompose(append -> append.commitBatch(batch));
   }
 
   /** An append whose files have been written. */
   record PreparedAppend(CheckedTable owner, Append append, Intent intent, List<DataFile> files) {
-    CompletableFuture<Committed> commit(BatchId batch) {
+    CompletableFuture<Committed> commitBatch(BatchId batch) {
       return owner
-          .checkCommit(batch, intent, true, () -> append.commitAsync(batch))
+          .checkCommit(batch, intent, true, () -> append.commitBatchAsync(batch))
           .whenComplete((committed, failure) -> append.close());
     }
   }
@@ -139,14 +139,14 @@ final class CheckedTable {
         .thenApply(committed -> checkAcknowledgement(batch, intent, earlier, committed))
         .exceptionallyCompose(
             wrapped -> {
-              Throwable failure = Futures.unwrap(wrapped);
+              Throwable failure = Futures.unwrapFailure(wrapped);
               if (failure instanceof CommitOutcomeUnknownException && loop.drawChance(0.5)) {
                 Failures.checkExpected(loop, failure);
                 return checkCommit(batch, intent, isBlind, send);
               }
               if (failure instanceof CommitRefusedException refusal) {
                 checkRefusal(batch, intent, earlier, refusal);
-                loop.check(
+                loop.checkInvariant(
                     !isBlind || !(refusal instanceof CommitConflictException),
                     "P4: a blind append was refused for a conflict",
                     batch);
@@ -165,7 +165,8 @@ final class CheckedTable {
         .thenApply(
             plan -> {
               long version = plan.snapshot().getVersion();
-              loop.check(version >= minimumVersion, "P2: a read is stale", version, minimumVersion);
+              loop.checkInvariant(
+                  version >= minimumVersion, "P2: a read is stale", version, minimumVersion);
               highestVersion = Math.max(highestVersion, version);
               checkFiles(plan.snapshot(), filter, plan.files());
               return plan;
@@ -174,17 +175,18 @@ final class CheckedTable {
 
   /** Reads {@code version}, which must succeed unless that version has expired. */
   CompletableFuture<Void> travelToVersion(RowFilter filter, long version) {
-    return Futures.recover(
+    return Futures.recoverFailure(
         table
             .planScanAt(filter.predicate(), version)
             .thenAccept(
                 plan -> {
-                  loop.check(plan.snapshot().getVersion() == version, "P2: wrong version", version);
+                  loop.checkInvariant(
+                      plan.snapshot().getVersion() == version, "P2: wrong version", version);
                   checkFiles(plan.snapshot(), filter, plan.files());
                 }),
         VersionUnavailableException.class,
         failure -> {
-          loop.check(
+          loop.checkInvariant(
               version < Math.max(incarnation, model.protection.getOldestRetainedVersion()),
               "P5: a retained version is unavailable",
               version);
@@ -199,7 +201,7 @@ final class CheckedTable {
         .thenAccept(
             found -> {
               Version version = model.findBatch(incarnation, batch);
-              loop.check(
+              loop.checkInvariant(
                   found.isEmpty()
                       ? earlier == null
                       : version != null && version.number() == found.get().version(),
@@ -213,13 +215,13 @@ final class CheckedTable {
   void checkFiles(Snapshot snapshot, RowFilter filter, List<DataFile> files) {
     Version expected = model.getVersion(snapshot.getVersion());
     Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPath));
-    loop.check(
+    loop.checkInvariant(
         paths.size() == files.size()
             && expected.paths().containsAll(paths)
             && expected.paths().stream()
                 .filter(path -> !paths.contains(path))
                 .flatMap(path -> model.getRows(path).stream())
-                .noneMatch(filter::matches)
+                .noneMatch(filter::matchesRow)
             && snapshot.getFileCount() == expected.paths().size()
             && snapshot.getRowCount() == expected.rows().size()
             && snapshot.getDefinitionVersion() == expected.definitionVersion(),
@@ -230,14 +232,15 @@ final class CheckedTable {
   private Committed checkAcknowledgement(
       BatchId batch, Intent intent, Version earlier, Committed committed) {
     Version version = model.findBatch(incarnation, batch);
-    loop.check(version != null, "P1: an acknowledged commit is not in the log", batch, committed);
+    loop.checkInvariant(
+        version != null, "P1: an acknowledged commit is not in the log", batch, committed);
     if (version != null) {
-      loop.check(
+      loop.checkInvariant(
           version.number() == committed.version() && version.batch().equals(batch),
           "P3: an acknowledgement names another version or source id",
           batch,
           committed);
-      loop.check(
+      loop.checkInvariant(
           committed.duplicate() || (earlier == null && version.intent() == intent),
           "P3: a duplicate was acknowledged as new",
           batch);
@@ -248,16 +251,16 @@ final class CheckedTable {
 
   private void checkRefusal(
       BatchId batch, Intent intent, Version earlier, CommitRefusedException refusal) {
-    loop.trace(() -> client.node().name + " is refused: " + refusal);
+    loop.traceEvent(() -> client.node().name + " is refused: " + refusal);
     if (refusal instanceof SourceIdMismatchException) {
       Version version = model.findBatch(incarnation, batch);
-      loop.check(
+      loop.checkInvariant(
           version != null && !version.batch().equals(batch), "P3: false source mismatch", batch);
     } else {
-      loop.check(earlier == null, "a committed batch was refused", batch, refusal);
+      loop.checkInvariant(earlier == null, "a committed batch was refused", batch, refusal);
     }
     if (intent != null) {
-      loop.check(!intent.committed, "a committed request was refused", batch, refusal);
+      loop.checkInvariant(!intent.committed, "a committed request was refused", batch, refusal);
       intent.refused = true;
     }
   }
@@ -276,6 +279,6 @@ final class CheckedTable {
           new ColumnStatistics(
               ID_FIELD, 0, 0, Value.ofLong(ids.getMin()), Value.ofLong(ids.getMax())));
     }
-    return table.getObjectStore().put(path, bytes).thenApply(unused -> file.build());
+    return table.getObjectStore().putObject(path, bytes).thenApply(unused -> file.build());
   }
 }

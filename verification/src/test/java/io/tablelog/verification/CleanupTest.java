@@ -26,7 +26,7 @@ class CleanupTest extends ScenarioTest {
     long version = deleteRows("a").version();
     loop.advanceTime(Duration.ofDays(7).minusMinutes(1));
     assertThat(runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion()).isEqualTo(version - 1);
-    assertThat(exists(file)).isTrue();
+    assertThat(hasObject(file)).isTrue();
 
     loop.advanceTime(Duration.ofMinutes(2));
     assertThat(runCleanup(CleanupOptions.DEFAULT))
@@ -52,7 +52,7 @@ class CleanupTest extends ScenarioTest {
     CheckedTable writer = openTable();
     writer.client.node().clockOffset = Duration.ofDays(400);
     appendRow(writer, "a");
-    loop.await(writer.client.catalog().close());
+    loop.awaitResult(writer.client.catalog().close());
     deleteRows("a");
     loop.advanceTime(Duration.ofDays(8));
 
@@ -68,8 +68,8 @@ class CleanupTest extends ScenarioTest {
     Cluster.Client cleaner = startClient();
     storage.requestCounts.clear();
 
-    loop.await(cleaner.runCleanup(NO_RETENTION));
-    loop.await(cleaner.runCleanup(CleanupOptions.DEFAULT));
+    loop.awaitResult(cleaner.runCleanup(NO_RETENTION));
+    loop.awaitResult(cleaner.runCleanup(CleanupOptions.DEFAULT));
     assertThat(storage.requestCounts.elementSet()).containsExactly(Method.GET);
   }
 
@@ -107,7 +107,7 @@ class CleanupTest extends ScenarioTest {
       storage.deliveryPolicy =
           request -> {
             if (request.method().isWrite() && remainingWriteCount[0]-- == 0) {
-              cleaner.node().crash();
+              cleaner.node().crashNode();
             }
             return cleaner.node().isCrashed() ? Delivery.LOST_REQUEST : Delivery.NORMAL;
           };
@@ -126,11 +126,11 @@ class CleanupTest extends ScenarioTest {
     appendRow(writer, "a");
     long restoredVersion = appendRow(writer, "b").version();
     deleteRows("b");
-    loop.await(writer.table.restore(restoredVersion, createBatchId()));
+    loop.awaitResult(writer.table.restoreVersion(restoredVersion, createBatchId()));
     deleteRows("a");
     assertThat(runCleanup(NO_RETENTION).removedFileCount()).isZero();
 
-    loop.await(writer.client.catalog().close());
+    loop.awaitResult(writer.client.catalog().close());
     assertThat(runCleanup(NO_RETENTION).removedFileCount()).isEqualTo(1);
     assertThat(listGarbage()).isEmpty();
   }
@@ -142,12 +142,12 @@ class CleanupTest extends ScenarioTest {
     Cluster.Client cleaner = startClient();
     CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION);
     pauseAtRequest(cleaner.node(), Request::createsLogObject, Delivery.LOST_REQUEST);
-    loop.await(openTable().table.restore(2, createBatchId()));
-    cleaner.node().resume();
+    loop.awaitResult(openTable().table.restoreVersion(2, createBatchId()));
+    cleaner.node().resumeNode();
     Failures.ignoreExpected(loop, pass);
 
     assertThat(runCleanup(NO_RETENTION).oldestRetainedVersion()).isEqualTo(4);
-    assertThat(exists(file)).isTrue();
+    assertThat(hasObject(file)).isTrue();
   }
 
   @Test
@@ -155,11 +155,11 @@ class CleanupTest extends ScenarioTest {
     appendAndClose("a");
     deleteRows("a");
     CheckedTable table = openTable();
-    CompletableFuture<?> restore = table.table.restore(2, createBatchId());
+    CompletableFuture<?> restore = table.table.restoreVersion(2, createBatchId());
     pauseAtRequest(table.client.node(), Request::createsLogObject, Delivery.NORMAL);
     loop.advanceTime(Duration.ofSeconds(1));
     assertThat(runCleanup(NO_RETENTION).removedFileCount()).isEqualTo(1);
-    table.client.node().resume();
+    table.client.node().resumeNode();
 
     assertFailure(restore, VersionExpiredException.class);
   }
@@ -167,12 +167,13 @@ class CleanupTest extends ScenarioTest {
   @Test
   void deletesAFailedAttemptInACommittedUpload() {
     CheckedTable writer = openTable();
-    Append append = loop.await(writer.table.beginAppend());
+    Append append = loop.awaitResult(writer.table.beginAppend());
     List<DataFile> abandoned =
-        loop.await(writer.writeFiles(append.getFileAllocator(), createRows("a")));
-    append.addFiles(loop.await(writer.writeFiles(append.getFileAllocator(), createRows("a"))));
-    loop.await(append.commitAsync(createBatchId()));
-    loop.await(writer.client.catalog().close());
+        loop.awaitResult(writer.writeFiles(append.getFileAllocator(), createRows("a")));
+    append.addFiles(
+        loop.awaitResult(writer.writeFiles(append.getFileAllocator(), createRows("a"))));
+    loop.awaitResult(append.commitBatchAsync(createBatchId()));
+    loop.awaitResult(writer.client.catalog().close());
 
     assertThat(runCleanup(CleanupOptions.DEFAULT).sampleKeys())
         .isEqualTo(Lists.transform(abandoned, DataFile::getPath));
@@ -181,14 +182,14 @@ class CleanupTest extends ScenarioTest {
   @Test
   void deletesADroppedIncarnationAfterTheRetentionPeriod() {
     DataFile dropped = appendAndClose("a");
-    loop.await(startClient().catalog().dropTable(Cluster.TABLE));
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
     createTable();
     DataFile live = appendAndClose("a");
     runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
-    assertThat(exists(dropped)).isTrue();
+    assertThat(hasObject(dropped)).isTrue();
 
     runCleanup(NO_RETENTION);
-    assertThat(List.of(exists(dropped), exists(live))).containsExactly(false, true);
+    assertThat(List.of(hasObject(dropped), hasObject(live))).containsExactly(false, true);
   }
 
   @Test
@@ -197,10 +198,11 @@ class CleanupTest extends ScenarioTest {
         appendAndClose("a").toBuilder().setPath("memory:///outside/f").setRowCount(0).build();
     List<String> keys =
         List.of("outside/f", "t/data/1/notes.txt", "t/data/x/1/f", "t/metadata/1/f");
-    keys.forEach(key -> storage.objects.put(key, new byte[0]).join());
+    keys.forEach(key -> storage.objects.putObject(key, new byte[0]).join());
     CheckedTable table = openTable();
-    loop.await(table.table.importFiles("memory:///outside", List.of(imported), createBatchId()));
-    loop.await(table.table.restore(1, createBatchId()));
+    loop.awaitResult(
+        table.table.importFiles("memory:///outside", List.of(imported), createBatchId()));
+    loop.awaitResult(table.table.restoreVersion(1, createBatchId()));
 
     assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).countDeletedObjects()).isEqualTo(1);
     assertThat(storage.listKeys("")).containsAll(keys);
@@ -212,7 +214,8 @@ class CleanupTest extends ScenarioTest {
     runCleanup(CleanupOptions.DEFAULT);
     List<String> lateKeys =
         List.of("data/1/1/late.parquet", "data/1/2/late.parquet", "metadata/1/3/late");
-    lateKeys.forEach(key -> storage.objects.put(StoredTable.PREFIX + key, new byte[0]).join());
+    lateKeys.forEach(
+        key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
     appendAndClose("a");
     assertThat(runCleanup(NO_RETENTION).orphanCount()).isZero();
 
@@ -227,7 +230,7 @@ class CleanupTest extends ScenarioTest {
     storage.clockOffset = Duration.ofDays(400);
     runCleanup(NO_RETENTION.withFullSweep(true));
     storage.clockOffset = Duration.ZERO;
-    storage.objects.put(StoredTable.PREFIX + "metadata/1/3/late", new byte[0]).join();
+    storage.objects.putObject(StoredTable.PREFIX + "metadata/1/3/late", new byte[0]).join();
     appendAndClose("a");
 
     assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/1/3/late");
@@ -235,11 +238,11 @@ class CleanupTest extends ScenarioTest {
 
   @Test
   void findsACheckpointPartThatALateWriteCreatedAgain() {
-    loop.await(startClient().getEngine().writeCheckpoint());
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
     String manifestKey = model.protection.getCheckpointKeys().get(0);
     createGarbage();
     assertThat(runCleanup(NO_RETENTION).sampleKeys()).contains(manifestKey);
-    storage.objects.put(StoredTable.PREFIX + manifestKey, new byte[0]).join();
+    storage.objects.putObject(StoredTable.PREFIX + manifestKey, new byte[0]).join();
 
     assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).sampleKeys())
         .containsExactly(manifestKey);
@@ -249,7 +252,7 @@ class CleanupTest extends ScenarioTest {
   void deletesNoLiveFileWhenItsVersionExpiresDuringAFullSweep() {
     cluster.partByteCount = 128;
     List<DataFile> oldFiles = List.of(appendAndClose("a"), appendAndClose("b"));
-    loop.await(startClient().getEngine().writeCheckpoint());
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
     runCleanup(NO_RETENTION);
     List<String> checkpointKeys = model.protection.getCheckpointKeys();
     Cluster.Client cleaner = startClient();
@@ -262,13 +265,13 @@ class CleanupTest extends ScenarioTest {
     CheckedTable writer = openTable();
     while (storage.listKeys(StoredTable.PREFIX).contains(checkpointKeys.get(1))) {
       appendRow(writer, "a");
-      loop.await(writer.client.getEngine().writeCheckpoint());
+      loop.awaitResult(writer.client.getEngine().writeCheckpoint());
       runCleanup(NO_RETENTION);
     }
-    cleaner.node().resume();
+    cleaner.node().resumeNode();
     Failures.ignoreExpected(loop, pass);
 
-    assertThat(oldFiles).allMatch(this::exists);
+    assertThat(oldFiles).allMatch(this::hasObject);
   }
 
   @Test
@@ -280,14 +283,14 @@ class CleanupTest extends ScenarioTest {
     List<String> stagedKeys = new ArrayList<>(storage.listKeys(StoredTable.PREFIX + "metadata/"));
     stagedKeys.removeAll(earlierKeys);
     String key = StoredTable.PREFIX + "metadata/" + stagedKeys.get(0);
-    byte[] original = storage.objects.get(key).join().orElseThrow().bytes();
-    storage.objects.delete(List.of(key)).join();
+    byte[] original = storage.objects.getObject(key).join().orElseThrow().bytes();
+    storage.objects.deleteObjects(List.of(key)).join();
     storage.requestCounts.clear();
 
     assertThatThrownBy(() -> runCleanup(CleanupOptions.DEFAULT.withFullSweep(true)))
         .hasMessageContaining(StoredTable.removePrefix(key) + " is damaged");
     assertThat(storage.requestCounts).doesNotContain(Method.DELETE);
-    storage.objects.put(key, original).join();
+    storage.objects.putObject(key, original).join();
   }
 
   @Test
@@ -299,14 +302,15 @@ class CleanupTest extends ScenarioTest {
       for (int index = 0; index < appendCount; index++) {
         appendRow(writer, "old");
       }
-      loop.await(writer.client.catalog().close());
+      loop.awaitResult(writer.client.catalog().close());
       runCleanup(NO_RETENTION);
       appendAndClose("a");
       deleteRows("a");
       Cluster.Client cleaner = startClient();
-      loop.await(cleaner.getEngine().confirmHead());
+      loop.awaitResult(cleaner.getEngine().confirmHead());
       storage.requestCounts.clear();
-      assertThat(loop.await(cleaner.runCleanup(NO_RETENTION)).removedFileCount()).isEqualTo(1);
+      assertThat(loop.awaitResult(cleaner.runCleanup(NO_RETENTION)).removedFileCount())
+          .isEqualTo(1);
       assertThat(storage.requestCounts.count(Method.LIST)).isLessThanOrEqualTo(6);
       requestCounts.add(storage.requestCounts.size());
     }
@@ -319,11 +323,11 @@ class CleanupTest extends ScenarioTest {
     CheckedTable table = openTable();
     for (int index = 0; index < 2; index++) {
       appendAndClose("a");
-      loop.await(table.client.getEngine().writeCheckpoint());
+      loop.awaitResult(table.client.getEngine().writeCheckpoint());
     }
     deleteRows("a");
-    loop.await(table.prepareAppend(createRows("b")));
-    table.client.node().crash();
+    loop.awaitResult(table.prepareAppend(createRows("b")));
+    table.client.node().crashNode();
     loop.advanceTime(Duration.ofMinutes(11));
   }
 }

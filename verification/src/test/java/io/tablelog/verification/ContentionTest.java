@@ -29,7 +29,8 @@ class ContentionTest extends ScenarioTest {
     CheckedTable paused = openTable();
     CheckedTable staleReader = openTable();
     CompletableFuture<Committed> result =
-        loop.await(paused.prepareAppend(createRows("a"))).commit(BatchId.of("paused", 0));
+        loop.awaitResult(paused.prepareAppend(createRows("a")))
+            .commitBatch(BatchId.of("paused", 0));
     pauseAtRequest(paused.client.node(), Request::createsLogObject, Delivery.HELD);
     CheckedTable other = openTable();
     while (model.getHead().number() < 500) {
@@ -38,10 +39,10 @@ class ContentionTest extends ScenarioTest {
     assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).oldestRetainedVersion()).isEqualTo(500);
 
     heldRequests.forEach(Runnable::run);
-    paused.client.node().resume();
-    assertThat(loop.await(result)).isEqualTo(new Committed(501, false));
+    paused.client.node().resumeNode();
+    assertThat(loop.awaitResult(result)).isEqualTo(new Committed(501, false));
     for (CheckedTable reader : List.of(staleReader, openTable())) {
-      assertThat(loop.await(reader.planScan(RowFilter.matchTag("a"), Duration.ZERO)).files())
+      assertThat(loop.awaitResult(reader.planScan(RowFilter.matchTag("a"), Duration.ZERO)).files())
           .hasSize(1);
     }
   }
@@ -50,12 +51,14 @@ class ContentionTest extends ScenarioTest {
   void keepsBothOfTwoSimultaneousAppends() {
     List<CheckedTable> writers = List.of(openTable(), openTable());
     for (int round = 0; round < 50; round++) {
-      PreparedAppend first = loop.await(writers.get(0).prepareAppend(createRows("a")));
-      PreparedAppend second = loop.await(writers.get(1).prepareAppend(createRows("b")));
+      PreparedAppend first = loop.awaitResult(writers.get(0).prepareAppend(createRows("a")));
+      PreparedAppend second = loop.awaitResult(writers.get(1).prepareAppend(createRows("b")));
       assertThat(
-              loop.await(
-                  Futures.collect(
-                      List.of(first.commit(createBatchId()), second.commit(createBatchId())))))
+              loop.awaitResult(
+                  Futures.collectResults(
+                      List.of(
+                          first.commitBatch(createBatchId()),
+                          second.commitBatch(createBatchId())))))
           .extracting(Committed::version)
           .containsExactlyInAnyOrder(2L * round + 2, 2L * round + 3);
     }
@@ -86,16 +89,16 @@ class ContentionTest extends ScenarioTest {
     CheckedTable stream = openTable();
     appendRow(stream, "p");
 
-    CompletableFuture<Committed> result = compaction.commit(BatchId.of("compaction", 0), 0);
+    CompletableFuture<Committed> result = compaction.commitBatch(BatchId.of("compaction", 0), 0);
     int appendCount = 1;
     while (!result.isDone()) {
       assertThat(appendRow(stream, appendCount++ % 2 == 0 ? "p" : "other").version())
           .isLessThan(200);
     }
-    assertThat(loop.await(result).duplicate()).isFalse();
+    assertThat(loop.awaitResult(result).duplicate()).isFalse();
     assertThat(appendCount).isGreaterThan(2);
     assertThat(model.getHead().paths()).hasSize(appendCount + 1);
-    assertFailure(merge.commit(BatchId.of("merge", 0), 0), CommitConflictException.class);
+    assertFailure(merge.commitBatch(BatchId.of("merge", 0), 0), CommitConflictException.class);
   }
 
   /** Direct mode takes one log write per commit, so it gets a tenth of the periodic load. */
@@ -107,7 +110,7 @@ class ContentionTest extends ScenarioTest {
       cluster.startServer("server-" + index);
     }
     List<CheckedTable> writers = Stream.generate(this::openTable).limit(writerCount).toList();
-    loop.await(appendFromAll(writers, 0));
+    loop.awaitResult(appendFromAll(writers, 0));
     for (int batch = 1; batch <= 3; batch++) {
       CompletableFuture<List<Committed>> round = appendFromAll(writers, batch);
       loop.advanceTime(Duration.ofSeconds(10));
@@ -120,7 +123,7 @@ class ContentionTest extends ScenarioTest {
   void commitsABurstOf300DirectWriters() {
     cluster.checkpointObjectCount = EngineSettings.createDefault().checkpointObjectCount();
     List<CheckedTable> writers = Stream.generate(this::openTable).limit(300).toList();
-    assertThat(loop.await(appendFromAll(writers, 0))).hasSize(300).doesNotHaveDuplicates();
+    assertThat(loop.awaitResult(appendFromAll(writers, 0))).hasSize(300).doesNotHaveDuplicates();
   }
 
   private CompletableFuture<List<Committed>> appendFromAll(List<CheckedTable> writers, int batch) {
@@ -128,16 +131,16 @@ class ContentionTest extends ScenarioTest {
     for (CheckedTable writer : writers) {
       results.add(writer.appendRows(BatchId.of("w" + results.size(), batch), createRows("a")));
     }
-    return Futures.collect(results);
+    return Futures.collectResults(results);
   }
 
   private void appendFiles(CheckedTable table, int fileCount) {
-    Append append = loop.await(table.table.beginAppend());
+    Append append = loop.awaitResult(table.table.beginAppend());
     List<CompletableFuture<List<DataFile>>> writes =
         Stream.generate(() -> table.writeFiles(append.getFileAllocator(), createRows("p")))
             .limit(fileCount)
             .toList();
-    loop.await(Futures.collect(writes)).forEach(append::addFiles);
-    loop.await(append.commitAsync(createBatchId()));
+    loop.awaitResult(Futures.collectResults(writes)).forEach(append::addFiles);
+    loop.awaitResult(append.commitBatchAsync(createBatchId()));
   }
 }

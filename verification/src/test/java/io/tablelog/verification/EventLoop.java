@@ -64,7 +64,7 @@ final class EventLoop {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  void schedule(Duration delay, Runnable task) {
+  void scheduleTask(Duration delay, Runnable task) {
     scheduleNanos(delay.toNanos(), task);
   }
 
@@ -73,14 +73,14 @@ final class EventLoop {
   }
 
   /** Prints {@code message} when the system property {@code simulation.trace} is true. */
-  void trace(Supplier<String> message) {
+  void traceEvent(Supplier<String> message) {
     if (TRACING) {
       System.out.printf("%10.3f %s%n", nowNanos / 1e9, message.get());
     }
   }
 
   /** Ends the simulation after this event unless {@code holds}. A future cannot swallow this. */
-  void check(boolean holds, String invariant, Object... details) {
+  void checkInvariant(boolean holds, String invariant, Object... details) {
     if (!holds) {
       reportViolation(invariant + " " + List.of(details), null);
     }
@@ -94,12 +94,12 @@ final class EventLoop {
 
   void advanceTime(Duration duration) {
     boolean[] elapsed = {false};
-    schedule(duration, () -> elapsed[0] = true);
+    scheduleTask(duration, () -> elapsed[0] = true);
     runUntil(() -> elapsed[0], duration);
   }
 
   /** Runs events until {@code future} completes, and joins it. */
-  <T> T await(CompletableFuture<T> future) {
+  <T> T awaitResult(CompletableFuture<T> future) {
     runUntil(future::isDone, AWAIT_TIMEOUT);
     return future.join();
   }

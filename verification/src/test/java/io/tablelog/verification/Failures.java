@@ -17,8 +17,8 @@ final class Failures {
   private Failures() {}
 
   static void checkExpected(EventLoop loop, Throwable wrapped) {
-    Throwable failure = Futures.unwrap(wrapped);
-    loop.trace(() -> "failure: " + failure);
+    Throwable failure = Futures.unwrapFailure(wrapped);
+    loop.traceEvent(() -> "failure: " + failure);
     List<Throwable> chain = Throwables.getCausalChain(failure);
     if (chain.stream().anyMatch(Failures::isDefect)
         || chain.stream().noneMatch(Failures::isExpected)) {
@@ -28,7 +28,7 @@ final class Failures {
 
   /** Runs until {@code future} has succeeded, or has failed for an expected reason. */
   static void ignoreExpected(EventLoop loop, CompletableFuture<?> future) {
-    loop.await(
+    loop.awaitResult(
         future.exceptionally(
             failure -> {
               checkExpected(loop, failure);

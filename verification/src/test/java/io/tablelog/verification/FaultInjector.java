@@ -48,7 +48,7 @@ final class FaultInjector {
     this.storage = simulation.cluster.storage;
   }
 
-  void start() {
+  void startFaults() {
     storage.deliveryPolicy = request -> drawDelivery();
     storage.heldRequestListener = this::scheduleRepair;
     simulation.cluster.networkPolicy = this::drawDelivery;
@@ -59,11 +59,11 @@ final class FaultInjector {
               .tick()
               .multipliedBy(loop.random.nextInt(settings.tickCount()))
               .plus(loop.drawDuration(Duration.ofSeconds(1)));
-      loop.schedule(time, () -> injectFault(loop.drawElement(settings.faults())));
+      loop.scheduleTask(time, () -> injectFault(loop.drawElement(settings.faults())));
     }
   }
 
-  void stop() {
+  void stopFaults() {
     active = false;
     List.copyOf(repairs).forEach(Runnable::run);
   }
@@ -96,7 +96,7 @@ final class FaultInjector {
       return;
     }
     Node node = loop.drawElement(nodes);
-    loop.trace(() -> "fault " + kind + " on " + node.name);
+    loop.traceEvent(() -> "fault " + kind + " on " + node.name);
     simulation.statistics.add("fault " + kind);
     switch (kind) {
       case CRASH, PAUSE -> interruptNode(node, kind == Kind.CRASH);
@@ -114,11 +114,11 @@ final class FaultInjector {
 
   private void interruptNode(Node node, boolean crashes) {
     if (crashes) {
-      node.crash();
+      node.crashNode();
       scheduleRepair(() -> simulation.replaceProcess(node));
     } else {
-      node.pause();
-      scheduleRepair(node::resume);
+      node.pauseNode();
+      scheduleRepair(node::resumeNode);
       if (loop.drawChance(0.3)) {
         simulation.duplicateProcess(node);
       }
@@ -152,7 +152,7 @@ final class FaultInjector {
     byte[] bytes =
         storage
             .objects
-            .get(StoredTable.PREFIX + key)
+            .getObject(StoredTable.PREFIX + key)
             .join()
             .map(object -> object.bytes())
             .orElse(new byte[0]);
@@ -162,7 +162,7 @@ final class FaultInjector {
     hasDamagedCheckpoint = true;
     int index = loop.random.nextInt(bytes.length);
     switch (loop.random.nextInt(3)) {
-      case 0 -> storage.objects.delete(List.of(StoredTable.PREFIX + key)).join();
+      case 0 -> storage.objects.deleteObjects(List.of(StoredTable.PREFIX + key)).join();
       case 1 -> putObject(key, Arrays.copyOf(bytes, index));
       default -> {
         bytes[index] ^= (byte) (1 << loop.random.nextInt(8));
@@ -172,7 +172,7 @@ final class FaultInjector {
   }
 
   private void putObject(String key, byte[] bytes) {
-    storage.objects.put(StoredTable.PREFIX + key, bytes).join();
+    storage.objects.putObject(StoredTable.PREFIX + key, bytes).join();
   }
 
   private void toggleFault(Consumer<Boolean> setter) {
@@ -196,6 +196,6 @@ final class FaultInjector {
         loop.drawElement(
             List.of(
                 Duration.ofMillis(300), Duration.ofSeconds(5), settings.tick().multipliedBy(10)));
-    loop.schedule(loop.drawChance(0.5) ? limit : loop.drawDuration(limit), once);
+    loop.scheduleTask(loop.drawChance(0.5) ? limit : loop.drawDuration(limit), once);
   }
 }

@@ -29,36 +29,36 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     EventLoop loop = cluster.loop;
     Cluster.Client client = cluster.startClient("final", loop.drawChance(0.5));
     if (cluster.model.getHead().incarnation() == 0) {
-      loop.await(client.catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+      loop.awaitResult(client.catalog().createTable(Cluster.TABLE, Row.DEFINITION));
     }
-    CheckedTable table = loop.await(CheckedTable.load(cluster, client));
-    long head = loop.await(table.appendRows(BatchId.of("final", 0), ROWS)).version();
-    loop.await(table.planScan(RowFilter.ALL, Duration.ZERO));
+    CheckedTable table = loop.awaitResult(CheckedTable.loadTable(cluster, client));
+    long head = loop.awaitResult(table.appendRows(BatchId.of("final", 0), ROWS)).version();
+    loop.awaitResult(table.planScan(RowFilter.ALL, Duration.ZERO));
     long oldest = Math.max(table.incarnation, cluster.model.protection.getOldestRetainedVersion());
-    loop.await(table.travelToVersion(RowFilter.ALL, oldest));
+    loop.awaitResult(table.travelToVersion(RowFilter.ALL, oldest));
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
       Version version = cluster.model.getVersion(loop.random.nextLong(table.incarnation, head) + 1);
       if (!version.batch().isGenerated()) {
-        loop.await(table.appendRows(version.batch(), ROWS));
+        loop.awaitResult(table.appendRows(version.batch(), ROWS));
       }
     }
-    Verification verification = loop.await(client.getEngine().verify());
-    loop.check(
+    Verification verification = loop.awaitResult(client.getEngine().verifyTable());
+    loop.checkInvariant(
         verification.problems().stream()
             .allMatch(
                 problem ->
                     faults.hasDamagedCheckpoint() && problem.contains("checkpoint is damaged")),
         "verify reports problems",
         verification.problems());
-    loop.await(client.catalog().close());
-    client.node().crash();
+    loop.awaitResult(client.catalog().close());
+    client.node().crashNode();
   }
 
   /** Checks that cleanup closes every abandoned lease and leaves only protected objects. */
   private void checkGarbage(Cluster cluster) {
     EventLoop loop = cluster.loop;
     ProtectionModel protection = cluster.model.protection;
-    simulation.listLiveNodes().forEach(Node::crash);
+    simulation.listLiveNodes().forEach(Node::crashNode);
     protection.minimumRetention = Duration.ZERO;
     cluster.checkpointObjectCount = Long.MAX_VALUE;
 
@@ -70,15 +70,16 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     // A lease that a wrong clock stamped takes one pass to mark and a later one to close.
     for (int pass = 0; pass < 2; pass++) {
       loop.advanceTime(Duration.ofHours(2));
-      loop.await(cleaner.runCleanup(options.withFullSweep(options.fullSweep() && pass == 1)));
+      loop.awaitResult(cleaner.runCleanup(options.withFullSweep(options.fullSweep() && pass == 1)));
     }
-    loop.check(protection.countOpenLeases() == 0, "progress: abandoned leases are still open");
+    loop.checkInvariant(
+        protection.countOpenLeases() == 0, "progress: abandoned leases are still open");
     for (String key : cluster.storage.listKeys(StoredTable.PREFIX)) {
       // A full sweep needs an intact manifest, and skips metadata that looks weeks old.
       boolean mayLeak =
           (faults.hasDamagedCheckpoint() || isBackdated(cluster, key))
               && key.startsWith("metadata/");
-      loop.check(
+      loop.checkInvariant(
           mayLeak || !protection.findProtector(key).isEmpty(), "progress: garbage remains", key);
     }
     loop.advanceTime(Duration.ZERO);
@@ -90,7 +91,7 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
         && cluster
             .storage
             .objects
-            .head(StoredTable.PREFIX + key)
+            .headObject(StoredTable.PREFIX + key)
             .join()
             .orElseThrow()
             .lastModified()

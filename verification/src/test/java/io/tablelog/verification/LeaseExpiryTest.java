@@ -29,34 +29,34 @@ class LeaseExpiryTest extends ScenarioTest {
       loop.advanceTime(Duration.ofMinutes(1));
       runCleanup(NO_RETENTION.withFullSweep(true));
     }
-    assertThat(exists(unreadFile)).as("a file of the pinned version").isTrue();
-    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+    assertThat(hasObject(unreadFile)).as("a file of the pinned version").isTrue();
+    assertThat(loop.awaitResult(job.commitBatch(createBatchId(), 0)).duplicate()).isFalse();
   }
 
   @Test
   void refusesAMergeWhoseLeaseExpiredDuringAPause() {
     CheckedTable table = openTable();
     RewriteJob job = prepareRewrite(table, merge);
-    table.client.node().pause();
+    table.client.node().pauseNode();
     loop.advanceTime(Duration.ofMinutes(20));
 
     CleanupResult result = runCleanup(CleanupOptions.DEFAULT);
     assertThat(result.expiredLeaseCount()).isEqualTo(1);
     assertThat(result.sampleKeys()).containsExactly(job.getOutputs().get(0).getPath());
-    table.client.node().resume();
-    assertFailure(job.commit(createBatchId(), 0), LeaseClosedException.class);
+    table.client.node().resumeNode();
+    assertFailure(job.commitBatch(createBatchId(), 0), LeaseClosedException.class);
   }
 
   @Test
   void keepsALeaseThatIsRenewedDuringTheGrace() {
     CheckedTable table = openTable();
     RewriteJob job = prepareRewrite(table, merge);
-    table.client.node().pause();
+    table.client.node().pauseNode();
     loop.advanceTime(Duration.ofMinutes(20));
-    loop.schedule(Duration.ofSeconds(15), table.client.node()::resume);
+    loop.scheduleTask(Duration.ofSeconds(15), table.client.node()::resumeNode);
 
     assertThat(runCleanup(NO_RETENTION).expiredLeaseCount()).isZero();
-    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+    assertThat(loop.awaitResult(job.commitBatch(createBatchId(), 0)).duplicate()).isFalse();
   }
 
   /** The outage ends at many points of the holder's retry cycle. */
@@ -70,14 +70,14 @@ class LeaseExpiryTest extends ScenarioTest {
       assertThat(runCleanup(NO_RETENTION).expiredLeaseCount()).isZero();
       loop.advanceTime(Duration.ofMinutes(1));
     }
-    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+    assertThat(loop.awaitResult(job.commitBatch(createBatchId(), 0)).duplicate()).isFalse();
   }
 
   @Test
   void stopsTheGraceWhenTheStoreRefusesWrites() {
     CheckedTable table = openTable();
     prepareRewrite(table, merge);
-    table.client.node().crash();
+    table.client.node().crashNode();
     loop.advanceTime(Duration.ofMinutes(20));
     CompletableFuture<CleanupResult> pass = startClient().runCleanup(CleanupOptions.DEFAULT);
     loop.advanceTime(Duration.ofSeconds(3));
@@ -109,7 +109,7 @@ class LeaseExpiryTest extends ScenarioTest {
       assertThat(runCleanup(CleanupOptions.DEFAULT).expiredLeaseCount()).isZero();
       loop.advanceTime(Duration.ofMinutes(1));
     }
-    assertThat(loop.await(job.commit(createBatchId(), 0)).duplicate()).isFalse();
+    assertThat(loop.awaitResult(job.commitBatch(createBatchId(), 0)).duplicate()).isFalse();
   }
 
   @Test
@@ -117,7 +117,7 @@ class LeaseExpiryTest extends ScenarioTest {
     storage.clockOffset = Duration.ofDays(400);
     CheckedTable table = openTable();
     prepareRewrite(table, merge);
-    table.client.node().crash();
+    table.client.node().crashNode();
     // The next object with a right timestamp is then close to the head.
     appendAndClose("b");
     appendAndClose("b");

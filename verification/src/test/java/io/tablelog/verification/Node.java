@@ -37,17 +37,17 @@ final class Node implements Scheduler {
     return crashed;
   }
 
-  void crash() {
-    loop.trace(() -> name + " crashes");
+  void crashNode() {
+    loop.traceEvent(() -> name + " crashes");
     crashed = true;
   }
 
-  void pause() {
-    loop.trace(() -> name + " pauses");
+  void pauseNode() {
+    loop.traceEvent(() -> name + " pauses");
     paused = true;
   }
 
-  void resume() {
+  void resumeNode() {
     paused = false;
     suspendedTasks.forEach(this::execute);
     suspendedTasks.clear();
@@ -79,9 +79,9 @@ final class Node implements Scheduler {
   }
 
   @Override
-  public Cancellable schedule(Duration delay, Runnable task) {
+  public Cancellable scheduleTask(Duration delay, Runnable task) {
     boolean[] cancelled = {false};
-    loop.schedule(
+    loop.scheduleTask(
         delay,
         () -> {
           if (!cancelled[0]) {

@@ -94,18 +94,19 @@ final class Operations {
     // With the long tick, the longest of these is a 40-minute merge.
     Duration runTime =
         tick.multipliedBy(loop.drawElement(List.of(0L, 0L, 0L, 0L, 1L, 1L, 2L, 20L)));
-    return RewriteJob.begin(cluster, table, plan)
+    return RewriteJob.beginJob(cluster, table, plan)
         .thenCompose(
             job ->
-                runSometimes(() -> job.transaction.declare(plan.filter().predicate()))
+                runSometimes(() -> job.transaction.declareRewrite(plan.filter().predicate()))
                     .thenCompose(unused -> job.computeOutputs())
-                    .thenCompose(unused -> table.client.node().delay(runTime))
-                    .thenCompose(unused -> runSometimes(job::advance))
+                    .thenCompose(unused -> table.client.node().completeAfter(runTime))
+                    .thenCompose(unused -> runSometimes(job::advanceReadVersion))
                     .thenCompose(unused -> runSometimes(job.transaction::checkConflicts))
-                    .thenCompose(unused -> job.commit(batch, loop.random.nextInt(3)))
+                    .thenCompose(unused -> job.commitBatch(batch, loop.random.nextInt(3)))
                     .whenComplete(
                         (committed, failure) ->
-                            Futures.observe(job.transaction.close(), closed -> {}, ignored -> {})));
+                            Futures.observeOutcome(
+                                job.transaction.close(), closed -> {}, ignored -> {})));
   }
 
   /** Commits the files twice. Under another batch id, the second commit must be refused. */
@@ -124,7 +125,8 @@ final class Operations {
                 table
                     .client
                     .node()
-                    .delay(loop.drawDuration(tick.multipliedBy(loop.drawChance(0.2) ? 15 : 1)))
+                    .completeAfter(
+                        loop.drawDuration(tick.multipliedBy(loop.drawChance(0.2) ? 15 : 1)))
                     .thenCompose(unused -> commitFiles(files, batch))
                     .thenCompose(unused -> commitFiles(files, otherBatch)));
   }
@@ -138,7 +140,7 @@ final class Operations {
     return table
         .planScan(RowFilter.ALL, Duration.ZERO)
         .thenCombine(
-            table.client.node().delay(tick.multipliedBy(2)), (plan, unused) -> plan.files())
+            table.client.node().completeAfter(tick.multipliedBy(2)), (plan, unused) -> plan.files())
         .thenCompose(
             files ->
                 files.isEmpty()
@@ -162,16 +164,16 @@ final class Operations {
               transaction.removeFiles(List.of(file));
               transaction.setOperation(intent.label);
               return table
-                  .checkCommit(batch, intent, false, () -> transaction.commit(batch))
+                  .checkCommit(batch, intent, false, () -> transaction.commitBatch(batch))
                   .whenComplete(
                       (committed, failure) ->
-                          Futures.observe(transaction.close(), closed -> {}, ignored -> {}));
+                          Futures.observeOutcome(transaction.close(), closed -> {}, ignored -> {}));
             });
   }
 
   private CompletableFuture<?> restoreVersion(BatchId batch) {
     long version = drawVersion();
-    return table.checkCommit(batch, null, false, () -> table.table.restore(version, batch));
+    return table.checkCommit(batch, null, false, () -> table.table.restoreVersion(version, batch));
   }
 
   /** Checks that a page of the change feed leads from one version's files to another's. */
@@ -190,7 +192,7 @@ final class Operations {
                 Lists.transform(change.removedFiles(), DataFile::getPath).forEach(paths::remove);
                 paths.addAll(Lists.transform(change.addedFiles(), DataFile::getPath));
               }
-              loop.check(
+              loop.checkInvariant(
                   paths.equals(cluster.model.getVersion(page.throughVersion()).paths()),
                   "P2: the change feed differs from the versions",
                   afterVersion);
@@ -199,7 +201,7 @@ final class Operations {
 
   private CompletableFuture<?> alterTable() {
     String column = "c" + table.client.node().createUniqueId();
-    return table.table.alter(List.of(SchemaChange.addColumn(column, PrimitiveType.INT)));
+    return table.table.alterTable(List.of(SchemaChange.addColumn(column, PrimitiveType.INT)));
   }
 
   private CompletableFuture<Void> runSometimes(Supplier<CompletableFuture<Void>> step) {
@@ -219,7 +221,7 @@ final class Operations {
     long firstId = drawId();
     RowFilter ids = RowFilter.matchIds(firstId, firstId + loop.random.nextInt(8));
     RowFilter tag = RowFilter.matchTag(drawTag());
-    return loop.drawElement(List.of(RowFilter.ALL, ids, tag, tag, tag.intersect(ids)));
+    return loop.drawElement(List.of(RowFilter.ALL, ids, tag, tag, tag.intersectFilter(ids)));
   }
 
   private List<Row> drawRows() {

@@ -81,9 +81,10 @@ final class ProtectionModel {
   }
 
   void checkDeletion(String key) {
-    loop.trace(() -> "delete " + key);
+    loop.traceEvent(() -> "delete " + key);
     String protector = findProtector(key);
-    loop.check(protector.isEmpty(), "P5: a deleted object is protected by " + protector, key);
+    loop.checkInvariant(
+        protector.isEmpty(), "P5: a deleted object is protected by " + protector, key);
   }
 
   /** Returns what protects {@code key} from deletion, or the empty string for garbage. */
@@ -114,7 +115,7 @@ final class ProtectionModel {
       files.getPartsList().forEach(part -> renewLease(parseLeaseId(part.getKey())));
     }
     if (change.getKind() == DataChange.Kind.RESTORE) {
-      loop.check(
+      loop.checkInvariant(
           change.getRestoredVersion() >= retention.getVersion(),
           "an expired version was restored",
           change.getRestoredVersion());
@@ -140,7 +141,7 @@ final class ProtectionModel {
 
   private void renewLease(long leaseId) {
     Lease lease = openLeases.get(leaseId);
-    loop.check(lease != null, "a record uses a closed lease", leaseId);
+    loop.checkInvariant(lease != null, "a record uses a closed lease", leaseId);
     if (lease != null) {
       lease.renewedNanos = loop.getNanoTime();
     }
@@ -148,9 +149,9 @@ final class ProtectionModel {
 
   private void closeLease(CloseLease close) {
     Lease lease = openLeases.remove(close.getLeaseId());
-    loop.check(lease != null, "a lease was closed twice", close.getLeaseId());
+    loop.checkInvariant(lease != null, "a lease was closed twice", close.getLeaseId());
     if (lease != null && close.hasExpiredRenewalCount()) {
-      loop.check(
+      loop.checkInvariant(
           loop.getNanoTime() - lease.renewedNanos >= lease.timeoutNanos * minimumLeaseAgeRatio,
           "P5: a lease was expired before its timeout",
           close.getLeaseId());
@@ -162,7 +163,7 @@ final class ProtectionModel {
     checkpointKeys = stored.listCheckpointKeys(publication.getCheckpoint());
     for (String key : checkpointKeys) {
       Long superseding = supersedingSequences.put(key, Long.MAX_VALUE);
-      loop.check(
+      loop.checkInvariant(
           superseding == null || superseding == sequence,
           "a checkpoint uses a part of a superseded one",
           key);
@@ -174,12 +175,12 @@ final class ProtectionModel {
 
   private void applyRetention(Retention decision) {
     long version = decision.getVersion();
-    loop.check(version > retention.getVersion(), "retention moved backward", version);
-    loop.check(
+    loop.checkInvariant(version > retention.getVersion(), "retention moved backward", version);
+    loop.checkInvariant(
         openLeases.values().stream().allMatch(lease -> lease.pinnedVersion >= version),
         "P5: retention passed a pinned version",
         version);
-    loop.check(
+    loop.checkInvariant(
         loop.getNanoTime() - versions.get((int) version).commitNanos()
             >= minimumRetention.toNanos(),
         "P5: a version was expired before the retention period",

@@ -31,7 +31,7 @@ class RecoveryTest extends ScenarioTest {
           request -> request.method().isWrite() && remainingWriteCount[0]-- == 0,
           Delivery.NORMAL,
           () -> {
-            node.crash();
+            node.crashNode();
             storage.deliveryPolicy =
                 request -> request.node().equals(node) ? Delivery.LOST_REQUEST : Delivery.NORMAL;
           });
@@ -42,8 +42,8 @@ class RecoveryTest extends ScenarioTest {
 
       CheckedTable successor = openTable();
       appendRow(successor, "a");
-      assertThat(loop.await(successor.client.getEngine().writeCheckpoint())).isTrue();
-      loop.await(openTable().planScan(RowFilter.ALL, Duration.ZERO));
+      assertThat(loop.awaitResult(successor.client.getEngine().writeCheckpoint())).isTrue();
+      loop.awaitResult(openTable().planScan(RowFilter.ALL, Duration.ZERO));
     }
     // The lease, a file part, a batch run, the manifest, the publication and the hint.
     assertThat(killCount).isGreaterThan(6);
@@ -76,28 +76,28 @@ class RecoveryTest extends ScenarioTest {
             object -> object.setAttemptId("another history"),
             object -> object.addRequiredFeatures("future-feature"));
     for (UnaryOperator<LogObject.Builder> edit : edits) {
-      LogObject body = LogFile.decode(3, readLogBytes(3)).body();
-      assertCorruptionIsReported(3, LogFile.encode(edit.apply(body.toBuilder()).build()));
+      LogObject body = LogFile.decodeBytes(3, readLogBytes(3)).body();
+      assertCorruptionIsReported(3, LogFile.encodeBody(edit.apply(body.toBuilder()).build()));
     }
   }
 
   private void assertCorruptionIsReported(long sequence, byte[] replacement) {
     byte[] original = readLogBytes(sequence);
     String key = StoredTable.PREFIX + LogFile.getKey(sequence);
-    storage.objects.put(key, replacement).join();
+    storage.objects.putObject(key, replacement).join();
     assertThatThrownBy(this::openTable)
         .hasMessageContaining("log/0000")
         .satisfies(
             failure ->
                 assertThat(Throwables.getRootCause(failure))
                     .isInstanceOf(CorruptLogException.class));
-    storage.objects.put(key, original).join();
+    storage.objects.putObject(key, original).join();
   }
 
   private byte[] readLogBytes(long sequence) {
     return storage
         .objects
-        .get(StoredTable.PREFIX + LogFile.getKey(sequence))
+        .getObject(StoredTable.PREFIX + LogFile.getKey(sequence))
         .join()
         .orElseThrow()
         .bytes();

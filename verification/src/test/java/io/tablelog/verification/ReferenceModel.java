@@ -82,7 +82,7 @@ final class ReferenceModel {
   }
 
   Version getVersion(long number) {
-    loop.check(number < versions.size(), "P2: the version is not in the log", number);
+    loop.checkInvariant(number < versions.size(), "P2: the version is not in the log", number);
     return versions.get((int) Math.min(number, versions.size() - 1));
   }
 
@@ -105,10 +105,11 @@ final class ReferenceModel {
     if (!key.startsWith("log/")) {
       return;
     }
-    loop.check(key.equals(LogFile.getKey(++sequence)), "the log has a hole or a repeat", key);
+    loop.checkInvariant(
+        key.equals(LogFile.getKey(++sequence)), "the log has a hole or a repeat", key);
     try {
       for (LogRecord record : stored.readLogObject(sequence).body().getRecordsList()) {
-        loop.trace(() -> "log " + sequence + ": " + StoredTable.describeRecord(record));
+        loop.traceEvent(() -> "log " + sequence + ": " + StoredTable.describeRecord(record));
         if (record.hasEntry()) {
           applyEntry(record.getEntry());
         }
@@ -122,13 +123,14 @@ final class ReferenceModel {
   private void applyEntry(Entry entry) {
     Version before = getHead();
     long number = before.number() + 1;
-    loop.check(entry.getVersion() == number, "P1: versions are not dense", entry.getVersion());
+    loop.checkInvariant(
+        entry.getVersion() == number, "P1: versions are not dense", entry.getVersion());
     Intent intent = intents.get(entry.getOperation());
     if (intent != null) {
-      loop.check(!intent.refused, "a refused request was committed", intent.label);
+      loop.checkInvariant(!intent.refused, "a refused request was committed", intent.label);
       intent.committed = true;
     }
-    loop.check(
+    loop.checkInvariant(
         entry.hasCreate()
             ? before.incarnation() == 0
             : entry.getBatch().getIncarnation() == before.incarnation(),
@@ -155,22 +157,24 @@ final class ReferenceModel {
     versions.add(version);
     BatchKey key =
         new BatchKey(entry.getBatch().getIncarnation(), batch.writerId(), batch.batchNumber());
-    loop.check(versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);
+    loop.checkInvariant(
+        versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);
   }
 
   /** Updates {@code paths}, and returns the rows that a serial execution gives. */
   private List<Row> applyDataChange(DataChange change, Intent intent, Set<String> paths) {
     boolean restores = change.getKind() == DataChange.Kind.RESTORE;
     for (DataFile file : stored.readFiles(change.getRemoved())) {
-      loop.check(paths.remove(file.getPath()), "a removed file is not live", file.getPath());
+      loop.checkInvariant(
+          paths.remove(file.getPath()), "a removed file is not live", file.getPath());
     }
     List<Row> addedRows = new ArrayList<>();
     for (DataFile file : stored.readFiles(change.getAdded())) {
       String path = file.getPath();
       List<Row> rows = stored.readRows(path);
-      loop.check(rows != null, "P5: an added file does not exist", path);
+      loop.checkInvariant(rows != null, "P5: an added file does not exist", path);
       boolean isNew = rowsByPath.put(path, rows) == null;
-      loop.check(paths.add(path) && (isNew || restores), "a path was added twice", path);
+      loop.checkInvariant(paths.add(path) && (isNew || restores), "a path was added twice", path);
       if (!restores) {
         protection.checkAddition(path);
       }
@@ -184,7 +188,7 @@ final class ReferenceModel {
     } else {
       expectedRows = Lists.newArrayList(Iterables.concat(getHead().rows(), addedRows));
     }
-    loop.check(
+    loop.checkInvariant(
         HashMultiset.create(Iterables.concat(Iterables.transform(paths, rowsByPath::get)))
             .equals(HashMultiset.create(expectedRows)),
         "P4: the rows differ from those of a serial execution",

@@ -37,7 +37,10 @@ final class RewriteJob {
 
     static Plan createDeletion(RowFilter filter) {
       return new Plan(
-          filter, rows -> rows.stream().filter(row -> !filter.matches(row)).toList(), true, false);
+          filter,
+          rows -> rows.stream().filter(row -> !filter.matchesRow(row)).toList(),
+          true,
+          false);
     }
 
     /** Increments the matching rows, or inserts {@code inserted} if there is none. */
@@ -46,8 +49,9 @@ final class RewriteJob {
           rows -> {
             List<Row> result = new ArrayList<>(rows);
             result.replaceAll(
-                row -> filter.matches(row) ? new Row(row.id(), row.tag(), row.amount() + 1) : row);
-            if (rows.stream().noneMatch(filter::matches)) {
+                row ->
+                    filter.matchesRow(row) ? new Row(row.id(), row.tag(), row.amount() + 1) : row);
+            if (rows.stream().noneMatch(filter::matchesRow)) {
               result.add(inserted);
             }
             return result;
@@ -62,7 +66,7 @@ final class RewriteJob {
             List<Row> result = new ArrayList<>(rows);
             long sum =
                 rows.stream()
-                    .filter(filter::matches)
+                    .filter(filter::matchesRow)
                     .mapToLong(row -> row.id() + row.amount())
                     .sum();
             result.add(new Row(id, tag, sum));
@@ -86,7 +90,7 @@ final class RewriteJob {
     this.transaction = transaction;
   }
 
-  static CompletableFuture<RewriteJob> begin(Cluster cluster, CheckedTable table, Plan plan) {
+  static CompletableFuture<RewriteJob> beginJob(Cluster cluster, CheckedTable table, Plan plan) {
     return table
         .table
         .beginTransaction()
@@ -113,11 +117,11 @@ final class RewriteJob {
   }
 
   /** Commits, and after each of up to {@code redoCount} conflicts advances and tries again. */
-  CompletableFuture<Committed> commit(BatchId batch, int redoCount) {
+  CompletableFuture<Committed> commitBatch(BatchId batch, int redoCount) {
     Intent intent = cluster.model.createIntent(plan.transaction());
     transaction.setOperation(intent.label);
-    return Futures.recover(
-        table.checkCommit(batch, intent, false, () -> transaction.commit(batch)),
+    return Futures.recoverFailure(
+        table.checkCommit(batch, intent, false, () -> transaction.commitBatch(batch)),
         CommitConflictException.class,
         conflict -> {
           checkConflict(conflict);
@@ -125,16 +129,16 @@ final class RewriteJob {
             throw conflict;
           }
           return transaction
-              .reserve(plan.filter().predicate(), RESERVATION)
-              .thenCompose(unused -> advance())
-              .thenCompose(unused -> commit(batch, redoCount - 1));
+              .reserveRows(plan.filter().predicate(), RESERVATION)
+              .thenCompose(unused -> advanceReadVersion())
+              .thenCompose(unused -> commitBatch(batch, redoCount - 1));
         });
   }
 
   /** Moves to the head. The outputs are kept if the transaction reports no relevant change. */
-  CompletableFuture<Void> advance() {
+  CompletableFuture<Void> advanceReadVersion() {
     return transaction
-        .advance()
+        .advanceReadVersion()
         .thenCompose(changes -> changes.isEmpty() ? completedFuture(null) : computeOutputs());
   }
 
@@ -149,14 +153,14 @@ final class RewriteJob {
                     path ->
                         cluster.model.getVersion(version).paths().contains(path)
                             != cluster.model.getVersion(version - 1).paths().contains(path));
-    cluster.loop.check(isJustified, "P4: a conflict has no cause", conflict);
+    cluster.loop.checkInvariant(isJustified, "P4: a conflict has no cause", conflict);
   }
 
   private CompletableFuture<Void> writeOutputs(List<DataFile> files, List<List<Row>> contents) {
     List<DataFile> touchedFiles = new ArrayList<>();
     List<Row> touchedRows = new ArrayList<>();
     for (int index = 0; index < files.size(); index++) {
-      if (contents.get(index).stream().anyMatch(plan.filter()::matches)) {
+      if (contents.get(index).stream().anyMatch(plan.filter()::matchesRow)) {
         touchedFiles.add(files.get(index));
         touchedRows.addAll(contents.get(index));
       }

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /** A row of the simulated table, which is partitioned by {@code tag}. Files hold one per line. */
 record Row(long id, String tag, long amount) {
   static final TableDefinition DEFINITION =
-      TableDefinition.parse("id bigint, tag string, amount bigint", "tag");
+      TableDefinition.parseText("id bigint, tag string, amount bigint", "tag");
 
   static byte[] encodeRows(List<Row> rows) {
     return rows.stream()

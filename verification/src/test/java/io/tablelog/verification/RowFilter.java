@@ -17,12 +17,13 @@ record RowFilter(Predicate predicate, Function<Row, Boolean> condition) {
         Predicates.between("id", first, last), row -> row.id() >= first && row.id() <= last);
   }
 
-  RowFilter intersect(RowFilter other) {
+  RowFilter intersectFilter(RowFilter other) {
     return new RowFilter(
-        Predicates.and(predicate, other.predicate), row -> matches(row) && other.matches(row));
+        Predicates.and(predicate, other.predicate),
+        row -> matchesRow(row) && other.matchesRow(row));
   }
 
-  boolean matches(Row row) {
+  boolean matchesRow(Row row) {
     return condition.apply(row);
   }
 }

@@ -31,7 +31,7 @@ abstract class ScenarioTest {
   @BeforeEach
   void createTable() {
     storage.heldRequestListener = heldRequests::add;
-    loop.await(startClient().catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+    loop.awaitResult(startClient().catalog().createTable(Cluster.TABLE, Row.DEFINITION));
   }
 
   /** Checks from a new process that each retained version is readable and that its files exist. */
@@ -42,9 +42,9 @@ abstract class ScenarioTest {
     long head = model.getHead().number();
     long oldest = Math.max(reader.incarnation, model.protection.getOldestRetainedVersion());
     for (long version = oldest; version <= head; version += 1 + (head - oldest) / 20) {
-      loop.await(reader.travelToVersion(RowFilter.ALL, version));
+      loop.awaitResult(reader.travelToVersion(RowFilter.ALL, version));
     }
-    assertThat(loop.await(reader.client.getEngine().verify()).problems()).isEmpty();
+    assertThat(loop.awaitResult(reader.client.getEngine().verifyTable()).problems()).isEmpty();
   }
 
   Cluster.Client startClient() {
@@ -53,7 +53,7 @@ abstract class ScenarioTest {
 
   /** Opens the table from a new process. */
   CheckedTable openTable() {
-    return loop.await(CheckedTable.load(cluster, startClient()));
+    return loop.awaitResult(CheckedTable.loadTable(cluster, startClient()));
   }
 
   static List<Row> createRows(String tag) {
@@ -65,36 +65,36 @@ abstract class ScenarioTest {
   }
 
   Committed appendRow(CheckedTable table, String tag) {
-    return loop.await(table.appendRows(createBatchId(), createRows(tag)));
+    return loop.awaitResult(table.appendRows(createBatchId(), createRows(tag)));
   }
 
   /** Appends from a process that then closes its lease, and returns the file. */
   DataFile appendAndClose(String tag) {
     CheckedTable writer = openTable();
-    CheckedTable.PreparedAppend append = loop.await(writer.prepareAppend(createRows(tag)));
-    loop.await(append.commit(createBatchId()));
-    loop.await(writer.client.catalog().close());
+    CheckedTable.PreparedAppend append = loop.awaitResult(writer.prepareAppend(createRows(tag)));
+    loop.awaitResult(append.commitBatch(createBatchId()));
+    loop.awaitResult(writer.client.catalog().close());
     return append.files().get(0);
   }
 
   RewriteJob prepareRewrite(CheckedTable table, RewriteJob.Plan plan) {
-    RewriteJob job = loop.await(RewriteJob.begin(cluster, table, plan));
-    loop.await(job.computeOutputs());
+    RewriteJob job = loop.awaitResult(RewriteJob.beginJob(cluster, table, plan));
+    loop.awaitResult(job.computeOutputs());
     return job;
   }
 
   Committed deleteRows(String tag) {
     RewriteJob.Plan plan = RewriteJob.Plan.createDeletion(RowFilter.matchTag(tag));
-    return loop.await(prepareRewrite(openTable(), plan).commit(createBatchId(), 0));
+    return loop.awaitResult(prepareRewrite(openTable(), plan).commitBatch(createBatchId(), 0));
   }
 
   /** Runs one pass in a new process, as the command line does. */
   CleanupResult runCleanup(CleanupOptions options) {
-    return loop.await(startClient().runCleanup(options));
+    return loop.awaitResult(startClient().runCleanup(options));
   }
 
-  boolean exists(DataFile file) {
-    return storage.objects.head(StoredTable.PREFIX + file.getPath()).join().isPresent();
+  boolean hasObject(DataFile file) {
+    return storage.objects.headObject(StoredTable.PREFIX + file.getPath()).join().isPresent();
   }
 
   List<String> listGarbage() {
@@ -123,13 +123,13 @@ abstract class ScenarioTest {
         request -> request.node().equals(node) && condition.test(request),
         delivery,
         () -> {
-          node.pause();
+          node.pauseNode();
           paused[0] = true;
         });
     loop.runUntil(() -> paused[0], Duration.ofMinutes(1));
   }
 
   void assertFailure(CompletableFuture<?> future, Class<? extends Throwable> expectedType) {
-    assertThatThrownBy(() -> loop.await(future)).hasCauseInstanceOf(expectedType);
+    assertThatThrownBy(() -> loop.awaitResult(future)).hasCauseInstanceOf(expectedType);
   }
 }

@@ -26,37 +26,37 @@ record SimulatedConnection(Cluster cluster, Node client, String address)
   private static final Duration MAX_SLOW_LATENCY = Duration.ofSeconds(3);
 
   @Override
-  public CompletableFuture<Void> ping() {
-    return send(service -> completedFuture(null));
+  public CompletableFuture<Void> pingServer() {
+    return sendCall(service -> completedFuture(null));
   }
 
   @Override
-  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-    return send(service -> service.commit(request));
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+    return sendCall(service -> service.submitCommit(request));
   }
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return send(service -> service.checkConflicts(request));
+    return sendCall(service -> service.checkConflicts(request));
   }
 
   @Override
-  public CompletableFuture<ReadResponse> read(ReadRequest request) {
-    return send(service -> service.read(request));
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+    return sendCall(service -> service.readSnapshot(request));
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return send(service -> service.readChanges(request));
+    return sendCall(service -> service.readChanges(request));
   }
 
-  private <T> CompletableFuture<T> send(Function<TableService, CompletableFuture<T>> call) {
+  private <T> CompletableFuture<T> sendCall(Function<TableService, CompletableFuture<T>> call) {
     EventLoop loop = cluster.loop;
     Cluster.Server server = cluster.servers.get(address);
     CompletableFuture<T> response = new CompletableFuture<>();
     // The connection to a crashed process is refused at once.
     Scheduler.Cancellable deadline =
-        client.schedule(
+        client.scheduleTask(
             server.node().isCrashed() ? MAX_LATENCY : DEADLINE,
             () ->
                 response.completeExceptionally(
@@ -66,31 +66,32 @@ record SimulatedConnection(Cluster cluster, Node client, String address)
         client.cutOffFromNetwork || server.node().cutOffFromNetwork
             ? Delivery.LOST_REQUEST
             : cluster.networkPolicy.get();
-    Runnable ignoredCall = () -> Futures.observe(call.apply(server.engines()), r -> {}, f -> {});
+    Runnable ignoredCall =
+        () -> Futures.observeOutcome(call.apply(server.engines()), r -> {}, f -> {});
     switch (delivery) {
       case LOST_REQUEST -> {}
-      case LOST_RESPONSE -> server.node().schedule(loop.drawDuration(MAX_LATENCY), ignoredCall);
+      case LOST_RESPONSE -> server.node().scheduleTask(loop.drawDuration(MAX_LATENCY), ignoredCall);
       case HELD ->
           cluster.storage.heldRequestListener.accept(() -> server.node().execute(ignoredCall));
       case NORMAL, DUPLICATED, SLOW_RESPONSE -> {
         if (delivery == Delivery.DUPLICATED) {
-          server.node().schedule(loop.drawDuration(MAX_LATENCY), ignoredCall);
+          server.node().scheduleTask(loop.drawDuration(MAX_LATENCY), ignoredCall);
         }
         Duration returnLatency =
             loop.drawDuration(delivery == Delivery.SLOW_RESPONSE ? MAX_SLOW_LATENCY : MAX_LATENCY);
         server
             .node()
-            .schedule(
+            .scheduleTask(
                 loop.drawDuration(MAX_LATENCY),
                 () ->
-                    Futures.observe(
+                    Futures.observeOutcome(
                         call.apply(server.engines()),
-                        value -> client.schedule(returnLatency, () -> response.complete(value)),
+                        value -> client.scheduleTask(returnLatency, () -> response.complete(value)),
                         failure ->
-                            client.schedule(
+                            client.scheduleTask(
                                 returnLatency, () -> response.completeExceptionally(failure))));
       }
     }
-    return response.whenComplete((value, failure) -> deadline.cancel());
+    return response.whenComplete((value, failure) -> deadline.cancelTask());
   }
 }

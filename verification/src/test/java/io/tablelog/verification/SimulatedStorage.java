@@ -65,7 +65,7 @@ final class SimulatedStorage {
     String lastKey = "";
     ListPage page;
     do {
-      page = objects.list(prefix, lastKey).join();
+      page = objects.listObjects(prefix, lastKey).join();
       for (ObjectInfo object : page.objects()) {
         lastKey = object.key();
         keys.add(lastKey.substring(prefix.length()));
@@ -75,7 +75,7 @@ final class SimulatedStorage {
   }
 
   /** Sends {@code request}, whose {@code effect} returns a completed future. */
-  <T> CompletableFuture<T> send(Request request, Supplier<CompletableFuture<T>> effect) {
+  <T> CompletableFuture<T> sendRequest(Request request, Supplier<CompletableFuture<T>> effect) {
     requestCounts.add(request.method());
     Node node = request.node();
     Delivery delivery =
@@ -83,19 +83,20 @@ final class SimulatedStorage {
             ? Delivery.LOST_REQUEST
             : deliveryPolicy.apply(request);
     CompletableFuture<T> response = new CompletableFuture<>();
-    Runnable unansweredEffect = () -> Futures.observe(effect.get(), value -> {}, failure -> {});
+    Runnable unansweredEffect =
+        () -> Futures.observeOutcome(effect.get(), value -> {}, failure -> {});
     switch (delivery) {
       case NORMAL, DUPLICATED, SLOW_RESPONSE ->
-          loop.schedule(
+          loop.scheduleTask(
               drawLatency(request), () -> answerRequest(request, delivery, effect, response));
-      case LOST_RESPONSE -> loop.schedule(drawLatency(request), unansweredEffect);
+      case LOST_RESPONSE -> loop.scheduleTask(drawLatency(request), unansweredEffect);
       case HELD -> heldRequestListener.accept(unansweredEffect);
       case LOST_REQUEST -> {}
     }
     if (delivery == Delivery.LOST_REQUEST
         || delivery == Delivery.LOST_RESPONSE
         || delivery == Delivery.HELD) {
-      node.schedule(
+      node.scheduleTask(
           loop.drawChance(0.5) ? TIMEOUT : drawLatency(request),
           () -> response.completeExceptionally(new StorageException("Injected " + delivery, true)));
     }
@@ -111,9 +112,11 @@ final class SimulatedStorage {
     CompletableFuture<T> result = delivery == Delivery.DUPLICATED ? effect.get() : first;
     request
         .node()
-        .schedule(
+        .scheduleTask(
             delivery == Delivery.SLOW_RESPONSE ? loop.drawDuration(TIMEOUT) : drawLatency(request),
-            () -> Futures.observe(result, response::complete, response::completeExceptionally));
+            () ->
+                Futures.observeOutcome(
+                    result, response::complete, response::completeExceptionally));
   }
 
   /** Returns the latency of one direction. */

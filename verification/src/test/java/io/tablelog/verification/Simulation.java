@@ -35,7 +35,7 @@ final class Simulation {
   Simulation(long seed) {
     cluster = new Cluster(seed);
     loop = cluster.loop;
-    settings = SimulationSettings.draw(loop);
+    settings = SimulationSettings.drawSettings(loop);
     faults = new FaultInjector(this);
     cluster.leaseTimeout = settings.tick().multipliedBy(5);
     cluster.checkpointObjectCount = loop.drawElement(List.of(6L, 16L, 64L));
@@ -45,8 +45,8 @@ final class Simulation {
   }
 
   /** Runs to the end, or throws an {@link AssertionError} that names the broken invariant. */
-  Simulation run() {
-    loop.trace(settings::toString);
+  Simulation runSimulation() {
+    loop.traceEvent(settings::toString);
     for (int index = 0; index < settings.serverCount(); index++) {
       startServer("server-" + index);
     }
@@ -57,10 +57,10 @@ final class Simulation {
     for (int index = 0; index < settings.cleanerCount(); index++) {
       startClient("cleaner-" + index, client -> () -> runCleanup(client));
     }
-    faults.start();
+    faults.startFaults();
     loop.advanceTime(settings.tick().multipliedBy(settings.tickCount()));
     running = false;
-    faults.stop();
+    faults.stopFaults();
     loop.runUntil(
         () -> busyClients.stream().allMatch(Node::isCrashed),
         settings.tick().multipliedBy(25).plusMinutes(5));
@@ -99,8 +99,8 @@ final class Simulation {
     Supplier<CompletableFuture<Void>> step = role.apply(client);
     registerNode(node, () -> startClient(name, role));
     busyClients.add(node);
-    Futures.observe(
-        Futures.loop(() -> waitForTick(node).thenCompose(unused -> runStep(step))),
+    Futures.observeOutcome(
+        Futures.repeatStep(() -> waitForTick(node).thenCompose(unused -> runStep(step))),
         unused -> busyClients.remove(node),
         failure -> loop.reportViolation("the simulation failed", failure));
   }
@@ -109,11 +109,11 @@ final class Simulation {
     if (!running) {
       return CompletableFuture.completedFuture(false);
     }
-    return Futures.call(step)
+    return Futures.callOperation(step)
         .handle(
             (unused, failure) -> {
               if (failure != null) {
-                statistics.add(Futures.unwrap(failure).getClass().getSimpleName());
+                statistics.add(Futures.unwrapFailure(failure).getClass().getSimpleName());
                 Failures.checkExpected(loop, failure);
               }
               return true;
@@ -130,7 +130,7 @@ final class Simulation {
     }
     return client
         .node()
-        .delay(loop.drawDuration(Duration.ofSeconds(1)))
+        .completeAfter(loop.drawDuration(Duration.ofSeconds(1)))
         .thenCompose(unused -> client.runCleanup(options))
         .thenAccept(
             result -> {
@@ -141,7 +141,7 @@ final class Simulation {
 
   private CompletableFuture<Void> waitForTick(Node node) {
     long tickNanos = settings.tick().toNanos();
-    return node.delay(
+    return node.completeAfter(
         loop.drawDuration(TRIGGER_JITTER).plusNanos(tickNanos - loop.getNanoTime() % tickNanos));
   }
 

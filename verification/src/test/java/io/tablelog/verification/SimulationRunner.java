@@ -33,7 +33,7 @@ public final class SimulationRunner {
               }
               long seed = nextSeed.getAndIncrement();
               try {
-                Simulation simulation = new Simulation(seed).run();
+                Simulation simulation = new Simulation(seed).runSimulation();
                 statistics.addAll(simulation.statistics);
                 eventCount.addAndGet(simulation.cluster.loop.getEventCount());
                 traceHash.addAndGet(simulation.cluster.loop.getTraceHash());

@@ -28,7 +28,7 @@ record SimulationSettings(
     double requestFaultRatio,
     double stepFaultRatio) {
 
-  static SimulationSettings draw(EventLoop loop) {
+  static SimulationSettings drawSettings(EventLoop loop) {
     Duration tick = loop.drawChance(0.25) ? Duration.ofMinutes(2) : Duration.ofSeconds(3);
     List<Operations.Kind> operations = new ArrayList<>();
     for (Operations.Kind kind : Operations.Kind.values()) {

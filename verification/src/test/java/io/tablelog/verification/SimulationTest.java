@@ -48,7 +48,7 @@ class SimulationTest {
 
   private static Simulation runSeed(long seed) {
     try {
-      return new Simulation(seed).run();
+      return new Simulation(seed).runSimulation();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }

@@ -21,43 +21,43 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
   private static final int PAGE_OBJECT_COUNT = 16;
 
   @Override
-  public CompletableFuture<Optional<StoredObject>> get(String key) {
-    return send(Method.GET, key, () -> storage.objects.get(key));
+  public CompletableFuture<Optional<StoredObject>> getObject(String key) {
+    return sendRequest(Method.GET, key, () -> storage.objects.getObject(key));
   }
 
   @Override
   public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-    return send(Method.GET, key, () -> storage.objects.getRange(key, offset, length));
+    return sendRequest(Method.GET, key, () -> storage.objects.getRange(key, offset, length));
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
-    return send(Method.GET, key, () -> storage.objects.head(key));
+  public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
+    return sendRequest(Method.GET, key, () -> storage.objects.headObject(key));
   }
 
   @Override
   public CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes) {
-    return send(Method.CREATE, key, () -> completedFuture(createObject(key, bytes)))
+    return sendRequest(Method.CREATE, key, () -> completedFuture(createObject(key, bytes)))
         .exceptionally(failure -> CreateResult.UNKNOWN);
   }
 
   @Override
-  public CompletableFuture<Void> put(String key, byte[] bytes) {
-    return send(Method.PUT, key, () -> storage.objects.put(key, bytes));
+  public CompletableFuture<Void> putObject(String key, byte[] bytes) {
+    return sendRequest(Method.PUT, key, () -> storage.objects.putObject(key, bytes));
   }
 
   /** Deletes each key by a request of its own, so that a fault can interrupt the list. */
   @Override
-  public CompletableFuture<Void> delete(List<String> keys) {
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
     return CompletableFuture.allOf(
         keys.stream()
-            .map(key -> send(Method.DELETE, key, () -> deleteObject(key)))
+            .map(key -> sendRequest(Method.DELETE, key, () -> deleteObject(key)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
-  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
-    return send(Method.LIST, prefix, () -> storage.objects.list(prefix, startAfter))
+  public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
+    return sendRequest(Method.LIST, prefix, () -> storage.objects.listObjects(prefix, startAfter))
         .thenApply(
             page ->
                 page.objects().size() > PAGE_OBJECT_COUNT
@@ -67,7 +67,7 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
 
   @Override
   public CompletableFuture<List<String>> listDirectories(String prefix) {
-    return send(Method.LIST, prefix, () -> storage.objects.listDirectories(prefix));
+    return sendRequest(Method.LIST, prefix, () -> storage.objects.listDirectories(prefix));
   }
 
   @Override
@@ -90,7 +90,7 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
 
   private CreateResult createObject(String key, byte[] bytes) {
     if (storage.ignoresCreateCondition) {
-      storage.objects.delete(List.of(key)).join();
+      storage.objects.deleteObjects(List.of(key)).join();
     }
     CreateResult result = storage.objects.createIfAbsent(key, bytes).join();
     if (result == CreateResult.CREATED) {
@@ -101,11 +101,11 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
 
   private CompletableFuture<Void> deleteObject(String key) {
     storage.deletionListener.accept(key);
-    return storage.objects.delete(List.of(key));
+    return storage.objects.deleteObjects(List.of(key));
   }
 
-  private <T> CompletableFuture<T> send(
+  private <T> CompletableFuture<T> sendRequest(
       Method method, String key, Supplier<CompletableFuture<T>> effect) {
-    return storage.send(new Request(node, method, key), effect);
+    return storage.sendRequest(new Request(node, method, key), effect);
   }
 }

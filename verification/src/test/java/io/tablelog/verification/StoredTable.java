@@ -56,11 +56,11 @@ final class StoredTable {
   }
 
   LogFile readLogObject(long sequence) {
-    return LogFile.decode(sequence, readBytes(LogFile.getKey(sequence)));
+    return LogFile.decodeBytes(sequence, readBytes(LogFile.getKey(sequence)));
   }
 
   List<DataFile> readFiles(FileSet files) {
-    return decodingLoop.await(FileSets.load(files, parts, part -> true)).stream()
+    return decodingLoop.awaitResult(FileSets.loadFiles(files, parts, part -> true)).stream()
         .flatMap(FileList::stream)
         .toList();
   }
@@ -68,7 +68,7 @@ final class StoredTable {
   /** Returns the rows of a data file, or null if it does not exist. An imported file has none. */
   List<Row> readRows(String path) {
     return path.startsWith("data/")
-        ? store.get(path).join().map(object -> Row.decodeRows(object.bytes())).orElse(null)
+        ? store.getObject(path).join().map(object -> Row.decodeRows(object.bytes())).orElse(null)
         : List.of();
   }
 
@@ -87,6 +87,6 @@ final class StoredTable {
   }
 
   private byte[] readBytes(String key) {
-    return store.get(key).join().orElseThrow().bytes();
+    return store.getObject(key).join().orElseThrow().bytes();
   }
 }

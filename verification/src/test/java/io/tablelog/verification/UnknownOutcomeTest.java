@@ -23,47 +23,48 @@ class UnknownOutcomeTest extends ScenarioTest {
   @EnumSource(names = {"LOST_RESPONSE", "DUPLICATED"})
   void acknowledgesAnEntryWhoseReplyIsLost(Delivery delivery) {
     CheckedTable writer = openTable();
-    PreparedAppend append = loop.await(writer.prepareAppend(createRows("a")));
+    PreparedAppend append = loop.awaitResult(writer.prepareAppend(createRows("a")));
     interceptOnce(Request::createsLogObject, delivery, () -> {});
 
-    assertThat(loop.await(append.commit(BATCH))).isEqualTo(new Committed(2, false));
+    assertThat(loop.awaitResult(append.commitBatch(BATCH))).isEqualTo(new Committed(2, false));
     appendRow(openTable(), "b");
-    assertThat(loop.await(writer.appendRows(BATCH, createRows("a"))))
+    assertThat(loop.awaitResult(writer.appendRows(BATCH, createRows("a"))))
         .isEqualTo(new Committed(2, true));
-    assertThat(exists(append.files().get(0))).isTrue();
+    assertThat(hasObject(append.files().get(0))).isTrue();
   }
 
   @Test
   void reportsAnUnknownOutcomeWhileTheStoreIsUnreachable() {
     CheckedTable writer = openTable();
-    PreparedAppend append = loop.await(writer.prepareAppend(createRows("a")));
+    PreparedAppend append = loop.awaitResult(writer.prepareAppend(createRows("a")));
     Node node = writer.client.node();
     interceptOnce(
         Request::createsLogObject, Delivery.LOST_RESPONSE, () -> node.cutOffFromStorage = true);
 
-    assertFailure(append.append().commitAsync(BATCH), CommitOutcomeUnknownException.class);
+    assertFailure(append.append().commitBatchAsync(BATCH), CommitOutcomeUnknownException.class);
     assertThat(appendRow(openTable(), "b").version()).isEqualTo(3);
     node.cutOffFromStorage = false;
-    assertThat(loop.await(append.commit(BATCH)).version()).isEqualTo(2);
-    assertThat(exists(append.files().get(0))).isTrue();
+    assertThat(loop.awaitResult(append.commitBatch(BATCH)).version()).isEqualTo(2);
+    assertThat(hasObject(append.files().get(0))).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void commitsOnceWhenAWriteLandsAfterItWasFoundAbsent(boolean landsBeforeRetry) {
     CheckedTable writer = openTable();
-    PreparedAppend append = loop.await(writer.prepareAppend(createRows("a")));
+    PreparedAppend append = loop.awaitResult(writer.prepareAppend(createRows("a")));
     storage.deliveryPolicy =
         request -> request.createsLogObject() ? Delivery.HELD : Delivery.NORMAL;
 
     // The retries within this call read the log key and find it absent.
-    assertFailure(append.append().commitAsync(BATCH), CommitOutcomeUnknownException.class);
-    assertThat(loop.await(writer.table.findBatch(BATCH))).isEmpty();
+    assertFailure(append.append().commitBatchAsync(BATCH), CommitOutcomeUnknownException.class);
+    assertThat(loop.awaitResult(writer.table.findBatch(BATCH))).isEmpty();
     storage.deliveryPolicy = request -> Delivery.NORMAL;
     if (landsBeforeRetry) {
       heldRequests.forEach(Runnable::run);
     }
-    assertThat(loop.await(append.commit(BATCH))).isEqualTo(new Committed(2, landsBeforeRetry));
+    assertThat(loop.awaitResult(append.commitBatch(BATCH)))
+        .isEqualTo(new Committed(2, landsBeforeRetry));
     heldRequests.forEach(Runnable::run);
     assertThat(model.getHead().number()).isEqualTo(2);
   }
@@ -72,20 +73,20 @@ class UnknownOutcomeTest extends ScenarioTest {
   @EnumSource(names = {"NORMAL", "HELD", "LOST_REQUEST"})
   void givesBothProcessesOfARestartedJobOneVersion(Delivery firstDelivery) {
     CheckedTable original = openTable();
-    PreparedAppend first = loop.await(original.prepareAppend(createRows("a")));
-    CompletableFuture<Committed> firstResult = first.commit(BATCH);
+    PreparedAppend first = loop.awaitResult(original.prepareAppend(createRows("a")));
+    CompletableFuture<Committed> firstResult = first.commitBatch(BATCH);
     pauseAtRequest(original.client.node(), Request::createsLogObject, firstDelivery);
 
-    PreparedAppend second = loop.await(openTable().prepareAppend(createRows("a")));
-    long version = loop.await(second.commit(BATCH)).version();
+    PreparedAppend second = loop.awaitResult(openTable().prepareAppend(createRows("a")));
+    long version = loop.awaitResult(second.commitBatch(BATCH)).version();
     loop.advanceTime(Duration.ofMinutes(20));
     runCleanup(NO_RETENTION);
     heldRequests.forEach(Runnable::run);
-    original.client.node().resume();
+    original.client.node().resumeNode();
 
     // The request timeout passed during the pause, so the first call may end as unknown.
     Failures.ignoreExpected(loop, firstResult);
-    assertThat(loop.await(first.commit(BATCH)).version()).isEqualTo(version);
+    assertThat(loop.awaitResult(first.commitBatch(BATCH)).version()).isEqualTo(version);
     DataFile winner = (firstDelivery == Delivery.NORMAL ? first : second).files().get(0);
     assertThat(model.getHead().paths()).containsExactly(winner.getPath());
   }
@@ -93,21 +94,21 @@ class UnknownOutcomeTest extends ScenarioTest {
   @Test
   void returnsTheOriginalVersionAfterItsHistoryHasExpired() {
     CheckedTable writer = openTable();
-    PreparedAppend append = loop.await(writer.prepareAppend(createRows("a")));
-    long version = loop.await(append.commit(BATCH)).version();
-    loop.await(writer.client.catalog().close());
+    PreparedAppend append = loop.awaitResult(writer.prepareAppend(createRows("a")));
+    long version = loop.awaitResult(append.commitBatch(BATCH)).version();
+    loop.awaitResult(writer.client.catalog().close());
     CheckedTable other = openTable();
     for (int index = 0; index < 100; index++) {
       appendRow(other, "a");
     }
-    loop.await(
+    loop.awaitResult(
         prepareRewrite(other, RewriteJob.Plan.createCompaction(RowFilter.ALL))
-            .commit(createBatchId(), 0));
-    loop.await(other.client.getEngine().writeCheckpoint());
+            .commitBatch(createBatchId(), 0));
+    loop.awaitResult(other.client.getEngine().writeCheckpoint());
     assertThat(runCleanup(NO_RETENTION).oldestRetainedVersion()).isGreaterThan(version);
-    assertThat(exists(append.files().get(0))).isFalse();
+    assertThat(hasObject(append.files().get(0))).isFalse();
 
-    assertThat(loop.await(openTable().appendRows(BATCH, createRows("a"))))
+    assertThat(loop.awaitResult(openTable().appendRows(BATCH, createRows("a"))))
         .isEqualTo(new Committed(version, true));
   }
 }

@@ -43,7 +43,7 @@ final class Worker {
               table = loaded;
               Operations.Kind kind = loop.drawElement(simulation.settings.operations());
               BatchId batch = drawBatch();
-              loop.trace(() -> client.node().name + " starts " + kind + " " + batch);
+              loop.traceEvent(() -> client.node().name + " starts " + kind + " " + batch);
               return new Operations(simulation.cluster, simulation.settings.tick(), loaded)
                   .runOperation(kind, batch)
                   .whenComplete((result, failure) -> checkLease(kind, failure))
@@ -51,7 +51,7 @@ final class Worker {
             })
         .whenComplete(
             (unused, failure) -> {
-              Throwable cause = failure == null ? null : Futures.unwrap(failure);
+              Throwable cause = failure == null ? null : Futures.unwrapFailure(failure);
               if (cause instanceof TableNotFoundException
                   || cause instanceof TableDroppedException) {
                 table = null;
@@ -61,9 +61,9 @@ final class Worker {
 
   /** An outage or a wrong clock alone must not close a lease that its holder keeps renewing. */
   private void checkLease(Operations.Kind kind, Throwable failure) {
-    loop.check(
+    loop.checkInvariant(
         failure == null
-            || !(Futures.unwrap(failure) instanceof LeaseClosedException)
+            || !(Futures.unwrapFailure(failure) instanceof LeaseClosedException)
             || kind == Operations.Kind.APPEND_UNDER_DURABLE_LEASE
             || simulation.settings.mayCloseHeldLeases(),
         "P5: a running job lost its lease",
@@ -81,14 +81,14 @@ final class Worker {
     if (table != null) {
       return completedFuture(table);
     }
-    return Futures.recover(
-        CheckedTable.load(simulation.cluster, client),
+    return Futures.recoverFailure(
+        CheckedTable.loadTable(simulation.cluster, client),
         TableNotFoundException.class,
         missing ->
             client
                 .catalog()
                 .createTable(Cluster.TABLE, Row.DEFINITION)
-                .thenCompose(created -> CheckedTable.load(simulation.cluster, client)));
+                .thenCompose(created -> CheckedTable.loadTable(simulation.cluster, client)));
   }
 
   /** A new process repeats the last batch. Numbers have gaps, and older ones recur. */

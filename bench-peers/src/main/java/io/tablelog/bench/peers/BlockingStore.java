@@ -35,7 +35,7 @@ final class BlockingStore {
   }
 
   Optional<byte[]> readObject(String location) {
-    return retryCall(() -> store.get(getKey(location))).map(StoredObject::bytes);
+    return retryCall(() -> store.getObject(getKey(location))).map(StoredObject::bytes);
   }
 
   byte[] readRange(String location, long offset, int length) {
@@ -43,12 +43,12 @@ final class BlockingStore {
   }
 
   Optional<ObjectInfo> findObject(String location) {
-    return retryCall(() -> store.head(getKey(location)));
+    return retryCall(() -> store.headObject(getKey(location)));
   }
 
   void writeObject(String location, byte[] bytes) throws IOException {
     if (bytes.length < MULTIPART_BYTE_COUNT) {
-      retryCall(() -> store.put(getKey(location), bytes));
+      retryCall(() -> store.putObject(getKey(location), bytes));
       return;
     }
     Path file = Files.write(Files.createTempFile("tablelog-peer", null), bytes);
@@ -73,7 +73,7 @@ final class BlockingStore {
   }
 
   void deleteObject(String location) {
-    retryCall(() -> store.delete(List.of(getKey(location))));
+    retryCall(() -> store.deleteObjects(List.of(getKey(location))));
   }
 
   /** Lists the directory of {@code firstLocation} from that name on, one page at a time. */
@@ -85,7 +85,7 @@ final class BlockingStore {
       private int nextIndex;
 
       private ListPage listPage(String startAfter) {
-        return retryCall(() -> store.list(directory, startAfter));
+        return retryCall(() -> store.listObjects(directory, startAfter));
       }
 
       @Override

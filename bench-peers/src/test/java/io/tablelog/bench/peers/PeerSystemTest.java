@@ -84,7 +84,7 @@ class PeerSystemTest {
 
     @Override
     public void createEmptyObjects(List<String> keys) {
-      keys.forEach(key -> store.put(key, new byte[0]).join());
+      keys.forEach(key -> store.putObject(key, new byte[0]).join());
     }
 
     @Override

@@ -43,7 +43,7 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
     this.warehouse = warehouse.replaceFirst("/+$", "");
     this.variables = variables;
     this.servers = servers;
-    this.store = ObjectStores.open(warehouse, variables);
+    this.store = ObjectStores.openStore(warehouse, variables);
     this.admin =
         Optional.ofNullable(variables.get("TABLELOG_S3_ENDPOINTS"))
             .filter(endpoints -> warehouse.startsWith(S3_SCHEME))
@@ -107,7 +107,7 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
-          if (method.getName().equals("delete")) {
+          if (method.getName().equals("deleteObjects")) {
             ((List<?>) arguments[0])
                 .forEach(key -> observedDeletions.putIfAbsent((String) key, Instant.now()));
           }
@@ -139,7 +139,8 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
   @Override
   public void createEmptyObjects(List<String> keys) {
     if (admin.isEmpty()) {
-      Futures.mapConcurrently(keys, PUT_CONCURRENCY, key -> store.put(key, new byte[0])).join();
+      Futures.mapConcurrently(keys, PUT_CONCURRENCY, key -> store.putObject(key, new byte[0]))
+          .join();
       return;
     }
     String keyPrefix = getKeyPrefix();

@@ -83,7 +83,7 @@ final class FaultInjector {
   /** Starts the nodes together, because a storage node is ready only when its peers answer. */
   private void restoreNodes(LocalCluster localCluster, List<String> nodes, Fault fault)
       throws IOException {
-    Futures.collect(
+    Futures.collectResults(
             nodes.stream()
                 .map(
                     node ->

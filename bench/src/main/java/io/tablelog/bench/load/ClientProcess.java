@@ -112,7 +112,7 @@ final class ClientProcess {
 
   /** Adds {@code files} to {@code attempt}, and creates their objects. Closes it on failure. */
   CompletableFuture<Void> writeFiles(OpenAttempt attempt, List<SyntheticFile> files) {
-    return continueAfter(Futures.call(() -> createFiles(attempt, files)))
+    return continueAfter(Futures.callOperation(() -> createFiles(attempt, files)))
         .whenComplete(
             (unused, failure) -> {
               if (failure != null) {
@@ -127,7 +127,7 @@ final class ClientProcess {
     record.sentNanos = Math.min(record.sentNanos, loop.getNanos());
     endProtection(record);
     CompletableFuture<CommitAnswer> answer =
-        Futures.call(() -> attempt.write().commitBatch(record.batch))
+        Futures.callOperation(() -> attempt.write().commitBatch(record.batch))
             .exceptionally(
                 failure -> {
                   loop.execute(() -> context.measurements().recordError("commit", failure));

@@ -85,7 +85,7 @@ final class DashboardJob {
     OptionalLong version =
         ageFraction == null ? OptionalLong.empty() : findRecentVersion(sentNanos, ageFraction);
     var unused =
-        Futures.call(() -> dashboard.client().planScan(query, version))
+        Futures.callOperation(() -> dashboard.client().planScan(query, version))
             .whenComplete(
                 (answer, failure) -> {
                   long answeredNanos = loop.getNanos();

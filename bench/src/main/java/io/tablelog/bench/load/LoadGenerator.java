@@ -257,10 +257,11 @@ public final class LoadGenerator {
             controlLoop,
             0,
             callIndex -> {
-              timeCall(CallSample.Kind.STORAGE_PUT, store.put(getKey.apply(callIndex), bytes));
+              timeCall(
+                  CallSample.Kind.STORAGE_PUT, store.putObject(getKey.apply(callIndex), bytes));
               timeCall(
                   CallSample.Kind.STORAGE_GET,
-                  store.get(getKey.apply(Math.max(0, callIndex - 40))));
+                  store.getObject(getKey.apply(Math.max(0, callIndex - 40))));
             });
   }
 

@@ -27,7 +27,7 @@ public final class Measurements {
 
   /** Counts a failure, and logs the first ones of each kind. */
   public void recordError(String operation, Throwable failure) {
-    Throwable cause = Futures.unwrap(failure);
+    Throwable cause = Futures.unwrapFailure(failure);
     if (errorCounts.merge(operation + ": " + cause.getClass().getSimpleName(), 1L, Long::sum)
         <= MAX_LOGGED_ERRORS_PER_KIND) {
       LOGGER.warn("{} failed", operation, cause);

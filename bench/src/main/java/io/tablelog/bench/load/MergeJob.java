@@ -88,7 +88,7 @@ final class MergeJob implements Job {
             : group.addedFileCount();
     int stepCount = Math.min(fileCount, Math.max(1, (int) group.durationS()));
     AtomicInteger nextStep = new AtomicInteger();
-    return Futures.loop(
+    return Futures.repeatStep(
         () -> {
           long step = nextStep.getAndIncrement();
           if (step == stepCount) {

@@ -28,7 +28,7 @@ final class AppendWrite extends TablelogWrite {
 
   @Override
   CompletableFuture<Committed> sendCommit(BatchId batch) {
-    return append.commitAsync(batch);
+    return append.commitBatchAsync(batch);
   }
 
   @Override

@@ -18,7 +18,8 @@ import io.tablelog.core.schema.Value;
 /** Converts the benchmark's files and queries to Tablelog's types. */
 final class BenchSchema {
   static final TableDefinition DEFINITION =
-      TableDefinition.parse("part int, key double, id bigint, seen timestamp, tag string", "part");
+      TableDefinition.parseText(
+          "part int, key double, id bigint, seen timestamp, tag string", "part");
 
   private static final int PART = getFieldId(0);
   private static final int KEY = getFieldId(1);

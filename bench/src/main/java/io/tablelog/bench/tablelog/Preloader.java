@@ -67,7 +67,7 @@ final class Preloader {
         commitRange(writers, first, end);
         if (commitCount > COMMITS_PER_CLEANUP) {
           // Superseded checkpoints would otherwise occupy several times the table's size.
-          table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+          table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
           LOGGER.info("Preloaded {} of {} commits of {}", end, commitCount, tableName);
         }
       }
@@ -91,7 +91,8 @@ final class Preloader {
                 Math.min(
                     MAX_CONCURRENT_COMMITS,
                     100_000L * commitCount / Math.max(1, group.fileCount())));
-    Futures.collect(Stream.generate(() -> Futures.loop(commitNext)).limit(concurrency).toList())
+    Futures.collectResults(
+            Stream.generate(() -> Futures.repeatStep(commitNext)).limit(concurrency).toList())
         .join();
   }
 

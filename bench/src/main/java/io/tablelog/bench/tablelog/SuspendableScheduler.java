@@ -24,7 +24,7 @@ final class SuspendableScheduler implements Scheduler {
   }
 
   @Override
-  public Cancellable schedule(Duration delay, Runnable task) {
+  public Cancellable scheduleTask(Duration delay, Runnable task) {
     AtomicBoolean isCancelled = new AtomicBoolean();
     Runnable runUnlessCancelled =
         () -> {
@@ -33,7 +33,7 @@ final class SuspendableScheduler implements Scheduler {
           }
         };
     Cancellable timer =
-        system.schedule(
+        system.scheduleTask(
             delay,
             () -> {
               CompletableFuture<Void> gate = resumed;
@@ -45,7 +45,7 @@ final class SuspendableScheduler implements Scheduler {
             });
     return () -> {
       isCancelled.set(true);
-      timer.cancel();
+      timer.cancelTask();
     };
   }
 

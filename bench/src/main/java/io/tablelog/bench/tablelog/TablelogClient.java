@@ -60,7 +60,7 @@ record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration
     if (version.isEmpty()) {
       return table.planScan(predicate, maxStaleness).thenApply(TablelogClient::createAnswer);
     }
-    return Futures.recover(
+    return Futures.recoverFailure(
         table.planScanAt(predicate, version.getAsLong()).thenApply(TablelogClient::createAnswer),
         VersionUnavailableException.class,
         expired -> completedFuture(new ScanAnswer(version.getAsLong(), () -> null)));

@@ -70,7 +70,7 @@ final class TablelogSystem implements SystemUnderTest {
             WARM_UP_CATALOG_KEY,
             key -> createBuilder(settings.store()).setDirectFallback(false).build());
     Table table = catalog.loadTable(tableName);
-    Futures.collect(
+    Futures.collectResults(
             Stream.generate(() -> table.planScanAsync(Predicates.equal("key", 0.5), Duration.ZERO))
                 .limit(4L * settings.servers().size())
                 .toList())
@@ -107,7 +107,7 @@ final class TablelogSystem implements SystemUnderTest {
             CLEANUP_CATALOG_KEY, key -> createBuilder(settings.cleanupStore()).build());
     cleanupTables
         .computeIfAbsent(tableName, catalog::loadTable)
-        .cleanup(
+        .runCleanup(
             CleanupOptions.DEFAULT.withRetention(
                 Seconds.toDuration(settings.cleanup().retentionS())));
   }

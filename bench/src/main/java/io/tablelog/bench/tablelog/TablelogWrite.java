@@ -39,7 +39,7 @@ abstract class TablelogWrite implements PendingWrite {
 
   @Override
   public CompletableFuture<CommitAnswer> commitBatch(BatchName batch) {
-    return Futures.recover(
+    return Futures.recoverFailure(
         sendCommit(BatchId.of(batch.writerId(), batch.batchNumber()))
             .thenApply(
                 committed ->

@@ -66,7 +66,7 @@ final class TransactionWrite extends TablelogWrite {
 
   @Override
   CompletableFuture<Committed> sendCommit(BatchId batch) {
-    return transaction.commit(batch);
+    return transaction.commitBatch(batch);
   }
 
   @Override

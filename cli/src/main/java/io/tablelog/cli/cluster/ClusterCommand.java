@@ -113,7 +113,7 @@ public final class ClusterCommand {
               Objects.requireNonNullElse(profile, previous.profile()),
               serverJvmOptions.isEmpty() ? previous.serverJvmOptions() : serverJvmOptions,
               previous.serverArguments());
-      LocalCluster cluster = LocalCluster.start(directory, settings);
+      LocalCluster cluster = LocalCluster.startCluster(directory, settings);
       cluster.detachNodes();
       printStatus(cluster);
     }
@@ -126,7 +126,7 @@ public final class ClusterCommand {
   static final class Status extends Subcommand {
     @Override
     protected void runCommand() throws IOException {
-      printStatus(LocalCluster.open(directory));
+      printStatus(LocalCluster.openCluster(directory));
     }
   }
 
@@ -140,7 +140,7 @@ public final class ClusterCommand {
 
     @Override
     protected void runCommand() throws IOException, InterruptedException {
-      LocalCluster cluster = LocalCluster.open(directory);
+      LocalCluster cluster = LocalCluster.openCluster(directory);
       if (!cluster.startNode(nodeName)) {
         getConsole()
             .printMessage(
@@ -160,7 +160,7 @@ public final class ClusterCommand {
 
     @Override
     protected void runCommand() throws IOException, InterruptedException {
-      LocalCluster cluster = LocalCluster.open(directory);
+      LocalCluster cluster = LocalCluster.openCluster(directory);
       cluster.stopNode(nodeName);
       printStatus(cluster);
     }
@@ -189,7 +189,8 @@ public final class ClusterCommand {
 
     @Override
     protected void runCommand() throws IOException {
-      SimulatorAdmin admin = new SimulatorAdmin(LocalCluster.open(directory).getStorageEndpoints());
+      SimulatorAdmin admin =
+          new SimulatorAdmin(LocalCluster.openCluster(directory).getStorageEndpoints());
       LatencyProfile profile = profileName == null ? null : LatencyProfile.parseName(profileName);
       if (faultsJson != null) {
         admin.setFaults(
@@ -209,7 +210,7 @@ public final class ClusterCommand {
   static final class Down extends Subcommand {
     @Override
     protected void runCommand() throws IOException {
-      LocalCluster cluster = LocalCluster.open(directory);
+      LocalCluster cluster = LocalCluster.openCluster(directory);
       cluster.close();
       printStatus(cluster);
     }

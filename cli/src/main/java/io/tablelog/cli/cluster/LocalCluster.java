@@ -17,8 +17,8 @@ import java.util.Map;
 
 /**
  * Storage nodes and table servers as processes on the loopback interface. All state is in the
- * cluster's directory, so another process can {@link #open} it. Different nodes may be controlled
- * concurrently.
+ * cluster's directory, so another process can {@link #openCluster} it. Different nodes may be
+ * controlled concurrently.
  */
 public final class LocalCluster implements AutoCloseable {
   /** The bucket that holds the warehouse. */
@@ -45,7 +45,7 @@ public final class LocalCluster implements AutoCloseable {
    * @throws IllegalArgumentException if {@code settings} do not fit the cluster in {@code
    *     directory}
    */
-  public static LocalCluster start(Path directory, ClusterSettings settings)
+  public static LocalCluster startCluster(Path directory, ClusterSettings settings)
       throws IOException, InterruptedException {
     Files.createDirectories(directory);
     LocalCluster cluster = new LocalCluster(directory, chooseLayout(directory, settings));
@@ -66,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Opens the cluster in {@code directory} without starting anything. */
-  public static LocalCluster open(Path directory) throws IOException {
+  public static LocalCluster openCluster(Path directory) throws IOException {
     return new LocalCluster(
         directory,
         ClusterLayout.readLayout(directory)

@@ -95,7 +95,7 @@ public final class DemoCommand extends BaseCommand {
 
   private List<Check> runScenario(Path directory, ClusterSettings settings)
       throws IOException, InterruptedException, ExecutionException {
-    try (LocalCluster cluster = LocalCluster.start(directory, settings);
+    try (LocalCluster cluster = LocalCluster.startCluster(directory, settings);
         DemoScenario scenario = new DemoScenario(cluster, directory, this::printEvent)) {
       return scenario.runScenario();
     }

@@ -218,7 +218,7 @@ final class DemoScenario implements AutoCloseable {
             runCleanup(jobs);
             return deletedFileCount.get() > 0;
           });
-      Verification verification = jobs.loadTable().verify();
+      Verification verification = jobs.loadTable().verifyTable();
       DemoChecker checker = new DemoChecker(history);
       return List.of(
           DemoChecker.checkRows(listInputBatches(), jobs.readAllRows()),

@@ -56,7 +56,8 @@ public final class StreamWriter {
         long startNanos = System.nanoTime();
         DemoBatch batch = new DemoBatch(writerIndex, batchNumber);
         breakpointEnabled = batchNumber == breakpointBatch;
-        JobResult result = engine.append(table, batch.createSource()).commit(batch.toBatchId());
+        JobResult result =
+            engine.appendRows(table, batch.createSource()).commitBatch(batch.toBatchId());
         System.out.println(
             COMMITTED_EVENT
                 + " "

@@ -46,12 +46,13 @@ final class TableJobs implements AutoCloseable {
 
   JobResult createTable(DemoBatch backfill) {
     Table table =
-        catalog.createTable(DemoBatch.TABLE_NAME, TableDefinition.parse(DemoBatch.SCHEMA, "tag"));
-    return commitJob(engine.append(table, backfill.createSource()), backfill);
+        catalog.createTable(
+            DemoBatch.TABLE_NAME, TableDefinition.parseText(DemoBatch.SCHEMA, "tag"));
+    return commitJob(engine.appendRows(table, backfill.createSource()), backfill);
   }
 
   JobResult mergeBatch(DemoBatch batch) {
-    return commitJob(engine.merge(loadTable(), batch.createSource(), List.of("id")), batch);
+    return commitJob(engine.mergeRows(loadTable(), batch.createSource(), List.of("id")), batch);
   }
 
   /** Returns the number of files that the compaction replaced. */
@@ -64,7 +65,7 @@ final class TableJobs implements AutoCloseable {
   }
 
   CleanupResult cleanUpTable() {
-    return loadTable().cleanup(CleanupOptions.DEFAULT.withRetention(RETENTION));
+    return loadTable().runCleanup(CleanupOptions.DEFAULT.withRetention(RETENTION));
   }
 
   /** Returns the address of the server that wrote the newest log object which names one. */
@@ -75,8 +76,8 @@ final class TableJobs implements AutoCloseable {
         address.isEmpty() && sequence > 0;
         sequence--) {
       byte[] bytes =
-          table.getObjectStore().get(LogFile.getKey(sequence)).join().orElseThrow().bytes();
-      address = LogFile.decode(sequence, bytes).body().getWriterAddress();
+          table.getObjectStore().getObject(LogFile.getKey(sequence)).join().orElseThrow().bytes();
+      address = LogFile.decodeBytes(sequence, bytes).body().getWriterAddress();
     }
     return address;
   }
@@ -84,7 +85,7 @@ final class TableJobs implements AutoCloseable {
   void refreshDashboard() {
     long minimumVersion = history.findHighestVersion();
     long startNanos = System.nanoTime();
-    try (QueryResult result = engine.query(catalog, DASHBOARD_SQL)) {
+    try (QueryResult result = engine.runQuery(catalog, DASHBOARD_SQL)) {
       Map<Long, GroupSummary> groups = new HashMap<>();
       for (List<?> row : result) {
         long[] values = row.stream().mapToLong(value -> ((Number) value).longValue()).toArray();
@@ -101,7 +102,7 @@ final class TableJobs implements AutoCloseable {
   }
 
   List<List<Object>> readAllRows() {
-    return engine.query(catalog, "SELECT * FROM " + DemoBatch.TABLE_NAME).readAllRows();
+    return engine.runQuery(catalog, "SELECT * FROM " + DemoBatch.TABLE_NAME).readAllRows();
   }
 
   @Override
@@ -111,7 +112,7 @@ final class TableJobs implements AutoCloseable {
   }
 
   private JobResult commitJob(Job job, DemoBatch batch) {
-    JobResult result = job.commit(batch.toBatchId());
+    JobResult result = job.commitBatch(batch.toBatchId());
     history.addAcknowledgement(batch, new Committed(result.version(), result.duplicate()));
     return result;
   }

@@ -24,6 +24,6 @@ public final class DeleteCommand extends JobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.delete(table, condition, redo.getPolicy());
+    return engine.deleteRows(table, condition, redo.getPolicy());
   }
 }

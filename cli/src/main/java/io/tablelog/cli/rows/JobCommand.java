@@ -40,7 +40,7 @@ abstract class JobCommand extends EngineCommand {
             () -> {
               Job job = createJob(engine, openTable(catalog, engine, tableName));
               return chooseBatch(batchOptions)
-                  .map(job::commit)
+                  .map(job::commitBatch)
                   .orElseGet(job::commitWithoutBatchId);
             });
     String removed =

@@ -29,7 +29,7 @@ public final class MergeCommand extends FileJobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.merge(
+    return engine.mergeRows(
         table, createSource(), keyColumns.stream().map(String::strip).toList(), redo.getPolicy());
   }
 }

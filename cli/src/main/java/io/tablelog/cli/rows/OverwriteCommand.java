@@ -25,6 +25,6 @@ public final class OverwriteCommand extends FileJobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.overwrite(table, createSource(), condition, redo.getPolicy());
+    return engine.overwriteRows(table, createSource(), condition, redo.getPolicy());
   }
 }

@@ -39,7 +39,7 @@ public final class QueryCommand extends EngineCommand {
   @Override
   void runWithEngine(Catalog catalog, DataEngine engine) {
     try (QueryResult result =
-        runWithProgress(() -> engine.query(catalog, sql, versionOptions::getSnapshot))) {
+        runWithProgress(() -> engine.runQuery(catalog, sql, versionOptions::getSnapshot))) {
       Iterator<List<@Nullable Object>> rows =
           Iterators.transform(result.iterator(), QueryCommand::convertValues);
       if (getOptions().isJson()) {

@@ -131,7 +131,7 @@ public final class ServerCommand extends BaseCommand {
   protected void runCommand() throws InterruptedException {
     TableServer server;
     try {
-      server = TableServer.start(createSettings());
+      server = TableServer.startServer(createSettings());
     } catch (IOException failure) {
       throw new CommandFailedException(
           "Cannot listen on %s, ports %d and %d: %s"

@@ -76,14 +76,16 @@ public final class AlterCommand extends TableCommand {
     SchemaChange parseChange() {
       if (addedColumn != null) {
         return parsePair(
-            addedColumn, ' ', (path, type) -> SchemaChange.addColumn(path, Type.parse(type)));
+            addedColumn, ' ', (path, type) -> SchemaChange.addColumn(path, Type.parseText(type)));
       } else if (droppedColumn != null) {
         return SchemaChange.dropColumn(droppedColumn);
       } else if (renamedColumn != null) {
         return parsePair(renamedColumn, '=', SchemaChange::renameColumn);
       } else if (widenedColumn != null) {
         return parsePair(
-            widenedColumn, ' ', (path, type) -> SchemaChange.widenColumn(path, Type.parse(type)));
+            widenedColumn,
+            ' ',
+            (path, type) -> SchemaChange.widenColumn(path, Type.parseText(type)));
       } else if (nullableColumn != null) {
         return SchemaChange.makeNullable(nullableColumn);
       } else if (property != null) {
@@ -106,7 +108,8 @@ public final class AlterCommand extends TableCommand {
   @Override
   void runWithTable(Table table) {
     Committed commit =
-        table.alter(alterations.stream().map(Alteration::parseChange).toArray(SchemaChange[]::new));
+        table.alterTable(
+            alterations.stream().map(Alteration::parseChange).toArray(SchemaChange[]::new));
     printCommit(
         commit,
         commit,

@@ -18,7 +18,8 @@ public final class CheckpointCommand extends TableCommand {
   @Override
   void runWithTable(Table table) {
     boolean written =
-        ProgressReporter.runWithProgress(getConsole(), "writing the checkpoint", table::checkpoint);
+        ProgressReporter.runWithProgress(
+            getConsole(), "writing the checkpoint", table::writeCheckpoint);
     Snapshot head = table.getSnapshot();
     printResult(
         new Result(written, head.getCheckpointSequence(), head.getVersion()),

@@ -56,8 +56,8 @@ public final class CreateCommand extends CatalogCommand {
   @Override
   protected void runWithCatalog(Catalog catalog) {
     TableDefinition definition =
-        TableDefinition.create(
-                Schema.parse(schemaText), partitionColumns.stream().map(String::strip).toList())
+        TableDefinition.createDefinition(
+                Schema.parseText(schemaText), partitionColumns.stream().map(String::strip).toList())
             .withProperties(properties);
     try {
       printTable(catalog.createTable(tableName, definition), true);

@@ -31,7 +31,9 @@ public final class RestoreCommand extends TableCommand {
     Optional<BatchId> batch = batchOptions.findBatchId();
     long version = versionOptions.resolveVersion(table);
     Committed commit =
-        batch.isPresent() ? table.restore(version, batch.get()) : table.restore(version);
+        batch.isPresent()
+            ? table.restoreVersion(version, batch.get())
+            : table.restoreVersion(version);
     printCommit(commit, commit, "restored the rows of version " + version);
   }
 }

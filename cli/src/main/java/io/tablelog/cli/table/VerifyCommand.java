@@ -18,7 +18,7 @@ public final class VerifyCommand extends TableCommand {
   @Override
   void runWithTable(Table table) {
     Verification result =
-        ProgressReporter.runWithProgress(getConsole(), "verifying", table::verify);
+        ProgressReporter.runWithProgress(getConsole(), "verifying", table::verifyTable);
     printResult(
         result,
         "Checked version %d: %s, %s, %s."

@@ -30,11 +30,11 @@ public final class BatchRuns {
   }
 
   public static BatchRuns createEmpty(PartStore store) {
-    return open(store, BatchMapManifest.getDefaultInstance());
+    return openRuns(store, BatchMapManifest.getDefaultInstance());
   }
 
   /** Returns the runs that {@code manifest} names, without I/O. */
-  public static BatchRuns open(PartStore store, BatchMapManifest manifest) {
+  public static BatchRuns openRuns(PartStore store, BatchMapManifest manifest) {
     return new BatchRuns(store, manifest, RunLimits.DEFAULT);
   }
 
@@ -56,7 +56,7 @@ public final class BatchRuns {
   }
 
   /** Searches all runs concurrently, with at most two sequential reads in each. */
-  public CompletableFuture<BatchLookup> lookup(BatchKey key) {
+  public CompletableFuture<BatchLookup> lookUpBatch(BatchKey key) {
     BatchRow target = BatchRow.fromRecord(BatchRecord.newBuilder().setKey(key).build());
     List<CompletableFuture<BatchRow>> floors = new ArrayList<>();
     for (BatchRun run : listRuns(manifest)) {
@@ -68,7 +68,7 @@ public final class BatchRuns {
         }
       }
     }
-    return Futures.collect(floors)
+    return Futures.collectResults(floors)
         .thenApply(
             rows -> {
               BatchRecord record = null;

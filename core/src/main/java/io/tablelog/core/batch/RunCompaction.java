@@ -45,7 +45,7 @@ record RunCompaction(PartStore store, PartWriter writer, RunLimits limits) {
     if (!newRecords.isEmpty()) {
       results.add(writeRun(newRecords).thenApply(RunCompaction::createCompletedMerge));
     }
-    return Futures.collect(results).thenApply(RunCompaction::buildManifest);
+    return Futures.collectResults(results).thenApply(RunCompaction::buildManifest);
   }
 
   private List<List<BatchRun>> groupByTier(List<BatchRun> runs) {
@@ -82,7 +82,7 @@ record RunCompaction(PartStore store, PartWriter writer, RunLimits limits) {
             () -> records.stream().map(BatchRow::fromRecord).sorted(BatchRow::compareKey).toList(),
             store.getScheduler().getBackgroundExecutor())
         .thenApply(List::iterator)
-        .thenCompose(rows -> Futures.loop(() -> appendSegment(run, rows)))
+        .thenCompose(rows -> Futures.repeatStep(() -> appendSegment(run, rows)))
         .thenApply(unused -> run.build());
   }
 

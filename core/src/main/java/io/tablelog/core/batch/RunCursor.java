@@ -65,7 +65,7 @@ final class RunCursor {
             return completedFuture(false);
           }
           blocks.addAll(loaded);
-          prefetchedBlocks = Futures.call(this::readBlocks);
+          prefetchedBlocks = Futures.callOperation(this::readBlocks);
           return advanceRow();
         });
   }

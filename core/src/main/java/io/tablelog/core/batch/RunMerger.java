@@ -43,7 +43,7 @@ final class RunMerger {
             .map(input -> new RunCursor(store, input.getSegmentsList(), startKey))
             .toList();
     return Futures.mapConcurrently(inputs, 1, this::advanceAndEnqueue)
-        .thenCompose(unused -> Futures.loop(this::scheduleStep))
+        .thenCompose(unused -> Futures.repeatStep(this::scheduleStep))
         .thenApply(unused -> describeProgress());
   }
 

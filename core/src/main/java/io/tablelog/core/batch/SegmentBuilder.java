@@ -61,7 +61,7 @@ final class SegmentBuilder {
       segment.setIndex(appendRange(index.build().toByteArray()));
     }
     return writer
-        .write(bytes.toByteArray())
+        .writePart(bytes.toByteArray())
         .thenAccept(
             part ->
                 run.addSegments(segment.setKey(part.getKey()))

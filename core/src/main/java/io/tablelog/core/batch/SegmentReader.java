@@ -118,7 +118,7 @@ record SegmentReader(PartStore store, BatchSegment segment) {
 
   private <T extends Cacheable> CompletableFuture<T> loadRange(
       ByteRange range, Class<T> type, Function<byte[], T> decoder) {
-    return store.derive(
+    return store.deriveValue(
         PartReference.newBuilder()
             .setKey(segment.getKey())
             .setChecksum(range.getChecksum())

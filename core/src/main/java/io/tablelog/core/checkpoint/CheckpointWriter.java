@@ -16,7 +16,8 @@ public final class CheckpointWriter {
   private CheckpointWriter() {}
 
   /** Writes a checkpoint of {@code state}, and returns the record that publishes it. */
-  public static CompletableFuture<PublishCheckpoint> write(TableState state, PartWriter writer) {
+  public static CompletableFuture<PublishCheckpoint> writeCheckpoint(
+      TableState state, PartWriter writer) {
     // Only the current checkpoint's parts may be reused: cleanup may delete those of an older one.
     boolean rewriteAll = !state.hasCurrentBase();
     return state
@@ -28,7 +29,7 @@ public final class CheckpointWriter {
                 .batches()
                 .writeCheckpoint(state.tail().listBatchesAfter(0), writer, rewriteAll),
             (files, batches) -> createManifest(state, files, batches))
-        .thenCompose(manifest -> writer.write(manifest.toByteArray()))
+        .thenCompose(manifest -> writer.writePart(manifest.toByteArray()))
         .thenApply(
             manifest ->
                 PublishCheckpoint.newBuilder()

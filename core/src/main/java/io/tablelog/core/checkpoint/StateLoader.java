@@ -43,19 +43,19 @@ public final class StateLoader {
   }
 
   /** Returns the state after the existing log object {@code sequence}, or the empty state for 0. */
-  public CompletableFuture<TableState> load(long sequence) {
-    return load(sequence, sequence);
+  public CompletableFuture<TableState> loadState(long sequence) {
+    return loadState(sequence, sequence);
   }
 
   /**
-   * Like {@link #load(long)}, but uses only a checkpoint published up to {@code
+   * Like {@link #loadState(long)}, but uses only a checkpoint published up to {@code
    * maxPublishSequence}.
    */
-  public CompletableFuture<TableState> load(long sequence, long maxPublishSequence) {
+  public CompletableFuture<TableState> loadState(long sequence, long maxPublishSequence) {
     if (maxPublishSequence <= 0) {
-      return replay(TableState.createEmpty(parts), sequence);
+      return replayLog(TableState.createEmpty(parts), sequence);
     }
-    return log.read(maxPublishSequence)
+    return log.readFile(maxPublishSequence)
         .thenCompose(
             file -> {
               CheckpointReference reference = file.body().getCheckpoint();
@@ -66,7 +66,7 @@ public final class StateLoader {
                       state ->
                           state.isPresent()
                               ? completedFuture(state.get())
-                              : load(sequence, olderSequence));
+                              : loadState(sequence, olderSequence));
             });
   }
 
@@ -76,18 +76,20 @@ public final class StateLoader {
   public CompletableFuture<Optional<TableState>> loadFrom(
       CheckpointReference reference, long sequence) {
     if (reference.getSequence() == 0) {
-      return load(sequence, 0).thenApply(Optional::of);
+      return loadState(sequence, 0).thenApply(Optional::of);
     }
-    log.prefetch(reference.getSequence() + 1, sequence);
+    log.prefetchFiles(reference.getSequence() + 1, sequence);
     return readCheckpoint(reference)
         .thenCompose(
             checkpoint ->
                 checkpoint.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : log.read(reference.getSequence())
+                    : log.readFile(reference.getSequence())
                         .thenCompose(
                             file ->
-                                replay(TableState.restore(checkpoint.get(), file, parts), sequence))
+                                replayLog(
+                                    TableState.restoreState(checkpoint.get(), file, parts),
+                                    sequence))
                         .thenApply(Optional::of));
   }
 
@@ -98,9 +100,9 @@ public final class StateLoader {
     }
     CompletableFuture<Optional<CheckpointManifest>> verified =
         parts
-            .read(reference.getManifest())
-            .thenCombine(log.read(reference.getSequence()), StateLoader::verify);
-    return Futures.recover(
+            .readPart(reference.getManifest())
+            .thenCombine(log.readFile(reference.getSequence()), StateLoader::verifyManifest);
+    return Futures.recoverFailure(
             verified, DamagedPartException.class, damage -> completedFuture(Optional.empty()))
         .thenApply(
             manifest -> {
@@ -109,24 +111,25 @@ public final class StateLoader {
               }
               return manifest.map(
                   valid ->
-                      new Checkpoint(reference, valid, BatchRuns.open(parts, valid.getBatches())));
+                      new Checkpoint(
+                          reference, valid, BatchRuns.openRuns(parts, valid.getBatches())));
             });
   }
 
   /** Applies the log objects after {@code state}, through {@code sequence}. */
-  public CompletableFuture<TableState> replay(TableState state, long sequence) {
+  public CompletableFuture<TableState> replayLog(TableState state, long sequence) {
     AtomicReference<TableState> current = new AtomicReference<>(state);
     return log.visitRange(
             state.getSequence() + 1,
             sequence,
             file -> {
-              current.updateAndGet(before -> before.apply(file));
+              current.updateAndGet(before -> before.applyLogFile(file));
               return completedFuture(true);
             })
         .thenApply(unused -> current.get());
   }
 
-  private static Optional<CheckpointManifest> verify(byte[] bytes, LogFile file) {
+  private static Optional<CheckpointManifest> verifyManifest(byte[] bytes, LogFile file) {
     CheckpointManifest manifest;
     try {
       manifest = CheckpointManifest.parseFrom(bytes);
@@ -134,7 +137,7 @@ public final class StateLoader {
       return Optional.empty();
     }
     long digest =
-        ControlState.restore(manifest.getHeader(), manifest.getLeasesList()).computeDigest();
+        ControlState.restoreState(manifest.getHeader(), manifest.getLeasesList()).computeDigest();
     return digest == file.body().getStateDigest() && Manifests.hasMatchingDigests(manifest)
         ? Optional.of(manifest)
         : Optional.empty();

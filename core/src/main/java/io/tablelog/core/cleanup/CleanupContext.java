@@ -38,14 +38,17 @@ record CleanupContext(
       return CompletableFuture.completedFuture(true);
     }
     return committer
-        .commit(CommitRequest.newBuilder().setTable(tableName).setRecord(record).build())
+        .submitCommit(CommitRequest.newBuilder().setTable(tableName).setRecord(record).build())
         .thenApply(CommitResponse::hasAccepted);
   }
 
   /** Reads a checkpoint's manifest. The result is empty if it is absent or corrupt. */
   CompletableFuture<Optional<CheckpointManifest>> findManifest(CheckpointReference checkpoint) {
-    return Futures.recover(
-        engine.getParts().read(checkpoint.getManifest()).thenApply(CleanupContext::parseManifest),
+    return Futures.recoverFailure(
+        engine
+            .getParts()
+            .readPart(checkpoint.getManifest())
+            .thenApply(CleanupContext::parseManifest),
         DamagedPartException.class,
         damage -> CompletableFuture.completedFuture(Optional.empty()));
   }
@@ -55,7 +58,7 @@ record CleanupContext(
     if (files.getFileCount() == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    return FileSets.load(files, engine.getParts(), part -> true)
+    return FileSets.loadFiles(files, engine.getParts(), part -> true)
         .thenAcceptAsync(
             lists -> lists.forEach(list -> list.forEach(visitor)),
             scheduler.getBackgroundExecutor());
@@ -65,11 +68,11 @@ record CleanupContext(
   CompletableFuture<Void> visitListing(
       String prefix, Function<List<ObjectInfo>, CompletableFuture<Void>> visitor) {
     String[] startAfter = {""};
-    return Futures.loop(
+    return Futures.repeatStep(
         () ->
             engine
                 .getStore()
-                .list(prefix, startAfter[0])
+                .listObjects(prefix, startAfter[0])
                 .thenCompose(
                     page -> {
                       if (page.truncated()) {

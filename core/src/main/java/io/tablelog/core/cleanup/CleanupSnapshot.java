@@ -27,6 +27,6 @@ record CleanupSnapshot(TableState state, Retention retention, List<Lease> assume
 
   /** Returns false for the path of an imported file, and for any key that Tablelog did not name. */
   boolean isUnderClosedLease(String key) {
-    return Upload.parse(key).filter(upload -> isClosed(upload.leaseId())).isPresent();
+    return Upload.parseKey(key).filter(upload -> isClosed(upload.leaseId())).isPresent();
   }
 }

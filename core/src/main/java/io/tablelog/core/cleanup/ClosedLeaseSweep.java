@@ -118,11 +118,11 @@ final class ClosedLeaseSweep {
 
   private synchronized void classifyObjects(List<ObjectInfo> objects, Listing listing) {
     for (ObjectInfo object : objects) {
-      Upload upload = Upload.parse(object.key()).orElse(null);
+      Upload upload = Upload.parseKey(object.key()).orElse(null);
       if (upload == null) {
         continue;
       }
-      if (!ConsumedUploads.contains(listing.lease(), upload.number())) {
+      if (!ConsumedUploads.containsUpload(listing.lease(), upload.number())) {
         listing.unconsumed().add(object);
       } else if (object.key().startsWith(Upload.DATA_PREFIX)) {
         listing.consumedData().add(object);

@@ -59,9 +59,10 @@ final class FullSweep {
   private CompletableFuture<Instant> readLastSweepTime() {
     Instant latestTime = context.scheduler().getWallTime().plus(StoreClock.MAX_SKEW);
     return store
-        .head(MARKER_KEY)
+        .headObject(MARKER_KEY)
         .thenCompose(
-            marker -> marker.isPresent() ? completedFuture(marker) : store.head(LogFile.getKey(1)))
+            marker ->
+                marker.isPresent() ? completedFuture(marker) : store.headObject(LogFile.getKey(1)))
         .thenApply(
             object ->
                 object
@@ -71,7 +72,7 @@ final class FullSweep {
   }
 
   private CompletableFuture<Void> sweepTable() {
-    return RetainedFiles.load(context, snapshot)
+    return RetainedFiles.loadRetainedFiles(context, snapshot)
         .thenCompose(this::sweepData)
         .thenCompose(unused -> readLastSweepTime())
         .thenCompose(last -> sweepMetadata(last.minus(INTERVAL)))
@@ -79,7 +80,7 @@ final class FullSweep {
             unused ->
                 context.options().dryRun()
                     ? completedFuture(null)
-                    : store.put(MARKER_KEY, new byte[0]));
+                    : store.putObject(MARKER_KEY, new byte[0]));
   }
 
   private CompletableFuture<Void> sweepData(RetainedFiles retained) {
@@ -105,7 +106,7 @@ final class FullSweep {
                   .forEach(object -> undecided.put(leaseId, object));
               return completedFuture(null);
             })
-        .thenCompose(unused -> MetadataGarbage.load(context, snapshot))
+        .thenCompose(unused -> MetadataGarbage.loadGarbage(context, snapshot))
         .thenCompose(garbage -> deleteMetadata(undecided, garbage));
   }
 
@@ -119,8 +120,8 @@ final class FullSweep {
                 lease ->
                     deleteMatches(
                         undecided.removeAll(lease.getId()),
-                        key -> garbage.contains(key, lease, file)));
-    return Futures.loop(
+                        key -> garbage.containsKey(key, lease, file)));
+    return Futures.repeatStep(
         () -> {
           long last = lastSequence[0];
           lastSequence[0] -= SEQUENCES_PER_SEARCH;

@@ -26,7 +26,7 @@ record GarbageChain(LogReader log) {
                 CleanupContext.runInOrder(
                     Lists.partition(sequences, CleanupContext.CONCURRENCY),
                     window ->
-                        Futures.collect(window.stream().map(log::read).toList())
+                        Futures.collectResults(window.stream().map(log::readFile).toList())
                             .thenCompose(files -> CleanupContext.runInOrder(files, visitor))));
   }
 
@@ -34,7 +34,7 @@ record GarbageChain(LogReader log) {
   private CompletableFuture<List<Long>> listSequences(long firstSequence, long lastSequence) {
     long length =
         Math.max(MIN_RANGE_LENGTH, (lastSequence - firstSequence) / CleanupContext.CONCURRENCY + 1);
-    return Futures.collect(
+    return Futures.collectResults(
             LongStream.iterate(
                     Math.max(1, firstSequence),
                     start -> start <= lastSequence,
@@ -46,14 +46,14 @@ record GarbageChain(LogReader log) {
 
   private CompletableFuture<List<Long>> walkRange(long firstSequence, long lastSequence) {
     List<Long> descending = new ArrayList<>();
-    return Futures.loop(
+    return Futures.repeatStep(
             () -> {
               long position =
                   descending.isEmpty() ? lastSequence : descending.get(descending.size() - 1) - 1;
               if (position < firstSequence) {
                 return completedFuture(false);
               }
-              return log.read(position)
+              return log.readFile(position)
                   .thenApply(
                       file -> {
                         List<Long> links = file.body().getGarbageSequencesList();

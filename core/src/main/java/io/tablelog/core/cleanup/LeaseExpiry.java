@@ -95,7 +95,7 @@ final class LeaseExpiry {
         index ->
             context
                 .scheduler()
-                .delay(grace.dividedBy(PROBES_PER_GRACE))
+                .completeAfter(grace.dividedBy(PROBES_PER_GRACE))
                 .thenCompose(unused -> clock.writeProbe()));
   }
 

@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
  * @param oldestCheckpointKeys those objects, or empty if their manifest is unreadable
  */
 record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckpointKeys) {
-  static CompletableFuture<MetadataGarbage> load(CleanupContext context, CleanupSnapshot snapshot) {
+  static CompletableFuture<MetadataGarbage> loadGarbage(
+      CleanupContext context, CleanupSnapshot snapshot) {
     long sequence = snapshot.retention().getSequence();
     CompletableFuture<Optional<Set<String>>> keys =
         sequence <= 1
@@ -29,24 +30,24 @@ record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckp
             : context
                 .engine()
                 .getLog()
-                .read(sequence - 1)
+                .readFile(sequence - 1)
                 .thenCompose(file -> listKeys(context, file.body().getCheckpoint()));
     return keys.thenApply(loaded -> new MetadataGarbage(sequence, loaded));
   }
 
   /** Returns whether {@code key} is garbage, given the log object that closed its {@code lease}. */
-  boolean contains(String key, Lease lease, LogFile closure) {
-    Optional<Upload> upload = Upload.parse(key);
+  boolean containsKey(String key, Lease lease, LogFile closure) {
+    Optional<Upload> upload = Upload.parseKey(key);
     if (upload.isEmpty()) {
       return false;
     }
-    if (!ConsumedUploads.contains(lease, upload.get().number())) {
+    if (!ConsumedUploads.containsUpload(lease, upload.get().number())) {
       return true;
     }
     boolean belongsToCheckpoint =
         closure.body().getRecordsList().stream()
             .map(record -> record.getPublishCheckpoint().getCheckpoint().getManifest().getKey())
-            .anyMatch(manifestKey -> Upload.parse(manifestKey).equals(upload));
+            .anyMatch(manifestKey -> Upload.parseKey(manifestKey).equals(upload));
     return belongsToCheckpoint
         && closure.getSequence() < retainedSequence
         && oldestCheckpointKeys.filter(keys -> !keys.contains(key)).isPresent();

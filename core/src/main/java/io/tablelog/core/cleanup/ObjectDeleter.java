@@ -47,7 +47,9 @@ final class ObjectDeleter {
     byteCountsByKey.forEach((key, size) -> countObject(kind, key, size));
     List<String> keys = dryRun ? List.of() : List.copyOf(byteCountsByKey.keySet());
     return Futures.mapConcurrently(
-            Lists.partition(keys, KEYS_PER_REQUEST), CleanupContext.CONCURRENCY, store::delete)
+            Lists.partition(keys, KEYS_PER_REQUEST),
+            CleanupContext.CONCURRENCY,
+            store::deleteObjects)
         .thenAccept(unused -> {});
   }
 

@@ -25,7 +25,7 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
 
   CompletableFuture<Void> visitObjects() {
     return store
-        .list(prefix, "")
+        .listObjects(prefix, "")
         .thenCompose(
             page -> {
               visitor.accept(page.objects());
@@ -47,7 +47,7 @@ record ParallelListing(ObjectStore store, String prefix, Consumer<List<ObjectInf
       }
     }
     ranges.add(Listings.visitRange(store, prefix, start, null, visitor));
-    return Futures.collect(ranges).thenAccept(unused -> {});
+    return Futures.collectResults(ranges).thenAccept(unused -> {});
   }
 
   private static String getLastKey(List<ObjectInfo> objects) {

@@ -76,7 +76,7 @@ final class RemovedFiles {
     return context
         .engine()
         .getLog()
-        .read(sequence)
+        .readFile(sequence)
         .thenCompose(
             file -> CleanupContext.runInOrder(listRestores(file), this::excludeAddedFiles));
   }

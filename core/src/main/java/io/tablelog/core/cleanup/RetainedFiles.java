@@ -37,7 +37,8 @@ final class RetainedFiles {
   }
 
   /** Loads the live files and all that retained entries removed. Fails if any is unreadable. */
-  static CompletableFuture<RetainedFiles> load(CleanupContext context, CleanupSnapshot snapshot) {
+  static CompletableFuture<RetainedFiles> loadRetainedFiles(
+      CleanupContext context, CleanupSnapshot snapshot) {
     RetainedFiles files = new RetainedFiles(context, snapshot.state().getHeader().getFileCount());
     return context
         .engine()
@@ -73,10 +74,10 @@ final class RetainedFiles {
 
   private CompletableFuture<Void> addIndex(FileIndex index) {
     ByteString[] resumeToken = {ByteString.EMPTY};
-    return Futures.loop(
+    return Futures.repeatStep(
         () ->
             index
-                .scan(BoundPredicate.ALWAYS_TRUE, resumeToken[0], PAGE_BYTE_COUNT)
+                .scanFiles(BoundPredicate.ALWAYS_TRUE, resumeToken[0], PAGE_BYTE_COUNT)
                 .thenApplyAsync(
                     page -> {
                       page.files().forEach(this::addFile);

@@ -49,7 +49,7 @@ record RetentionPolicy(LogReader log, StoreClock clock, Duration period) {
                         count ->
                             count == 0
                                 ? completedFuture(0L)
-                                : log.read(first + count - 1)
+                                : log.readFile(first + count - 1)
                                     .thenApply(file -> file.body().getVersion())));
   }
 

@@ -35,12 +35,12 @@ final class StoreClock {
   /** Returns how many of {@code count} objects, indexed from 0 by descending age, are old. */
   static CompletableFuture<Long> countOldObjects(
       long count, LongFunction<CompletableFuture<Boolean>> isOld) {
-    return search(0, count, isOld);
+    return searchSequences(0, count, isOld);
   }
 
   /** Completes when the store has accepted a write. */
   CompletableFuture<Void> writeProbe() {
-    return context.engine().getStore().put(PROBE_KEY, new byte[0]);
+    return context.engine().getStore().putObject(PROBE_KEY, new byte[0]);
   }
 
   /** Returns whether the object's modification time is at least {@code age} ago. */
@@ -84,7 +84,7 @@ final class StoreClock {
   }
 
   /** Searches [low, high) in growing steps from index 0, since old objects are usually few. */
-  private static CompletableFuture<Long> search(
+  private static CompletableFuture<Long> searchSequences(
       long low, long high, LongFunction<CompletableFuture<Boolean>> isOld) {
     if (low == high) {
       return completedFuture(low);
@@ -92,7 +92,9 @@ final class StoreClock {
     long probe = Math.min(4 * low, (low + high) >>> 1);
     return isOld
         .apply(probe)
-        .thenCompose(old -> old ? search(probe + 1, high, isOld) : search(low, probe, isOld));
+        .thenCompose(
+            old ->
+                old ? searchSequences(probe + 1, high, isOld) : searchSequences(low, probe, isOld));
   }
 
   private CompletableFuture<Instant> confirmTime() {
@@ -123,7 +125,7 @@ final class StoreClock {
     return context
         .engine()
         .getLog()
-        .read(sequence)
+        .readFile(sequence)
         .thenApply(file -> Instant.ofEpochMilli(file.body().getTimestampMs()));
   }
 
@@ -131,7 +133,7 @@ final class StoreClock {
     return context
         .engine()
         .getStore()
-        .head(key)
+        .headObject(key)
         .thenApply(info -> info.orElseThrow(() -> new ObjectNotFoundException(key)).lastModified());
   }
 

@@ -79,40 +79,41 @@ public final class CommitLoop {
   }
 
   /** Commits {@code request}. A storage failure leaves the outcome unknown. */
-  public CompletableFuture<CommitResponse> submit(CommitRequest request) {
-    RequestValidator.validate(request);
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+    RequestValidator.validateRequest(request);
     PendingCommit pending = new PendingCommit(request);
     var unused = writer.verifyStore();
     // Staged lists are read only after the request has proved to be neither redirected nor
     // repeated.
     CompletableFuture<Void> loaded =
         LoadedCommit.isStaged(request) ? completedFuture(null) : preparer.loadFiles(pending);
-    resumeAfter(loaded.thenCompose(ignored -> probe.open()), pending, () -> admit(pending, false));
+    resumeAfter(
+        loaded.thenCompose(ignored -> probe.openLog()), pending, () -> admitCommit(pending, false));
     return pending.response;
   }
 
   /** Answers the request if durable state suffices; otherwise prepares it, and then queues it. */
-  private void admit(PendingCommit pending, boolean historyChecked) {
+  private void admitCommit(PendingCommit pending, boolean historyChecked) {
     TableState state = follower.getState();
     batches.advanceTo(state);
     BatchRecord original =
         pending.hasBatch() ? batches.findCommitted(pending.getBatch(), pending.batchLookup) : null;
     LoadedCommit loaded = pending.loaded;
     if (original != null) {
-      deliver(
+      deliverAnswer(
           pending,
           Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original),
           state);
     } else if (contention.shouldRedirect(pending.request, state.position())) {
-      redirect(pending, state);
+      redirectCommit(pending, state);
     } else if (pending.hasBatch() && !batches.isExact(pending.getBatch(), pending.batchLookup)) {
-      prepare(pending, () -> preparer.lookUpBatch(pending), historyChecked);
+      prepareCommit(pending, () -> preparer.lookUpBatch(pending), historyChecked);
     } else if (loaded == null) {
-      prepare(pending, () -> preparer.loadFiles(pending), false);
+      prepareCommit(pending, () -> preparer.loadFiles(pending), false);
     } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal(pending)) {
-      prepare(pending, () -> preparer.checkHistory(pending, loaded), true);
+      prepareCommit(pending, () -> preparer.checkHistory(pending, loaded), true);
     } else {
-      enqueue(pending);
+      enqueueCommit(pending);
     }
   }
 
@@ -120,21 +121,23 @@ public final class CommitLoop {
     return pending.historyCheck != null && pending.historyCheck.refusal() != null;
   }
 
-  private void prepare(
+  private void prepareCommit(
       PendingCommit pending, Supplier<CompletableFuture<Void>> step, boolean historyChecked) {
     scheduler.execute(
-        () -> resumeAfter(Futures.call(step), pending, () -> admit(pending, historyChecked)));
+        () ->
+            resumeAfter(
+                Futures.callOperation(step), pending, () -> admitCommit(pending, historyChecked)));
   }
 
   private <T> void resumeAfter(
       CompletableFuture<T> step, PendingCommit pending, Runnable continuation) {
-    Futures.observe(
+    Futures.observeOutcome(
         step.thenRunAsync(continuation, loop),
         unused -> {},
         pending.response::completeExceptionally);
   }
 
-  private void enqueue(PendingCommit pending) {
+  private void enqueueCommit(PendingCommit pending) {
     queue.add(pending);
     if (!roundRunning) {
       roundRunning = true;
@@ -150,10 +153,10 @@ public final class CommitLoop {
     } else if (contention.needsProbe(follower.getState().position())) {
       Duration backoff = contention.drawBackoff();
       CompletableFuture<Void> waited =
-          backoff.isZero() ? completedFuture(null) : scheduler.delay(backoff);
+          backoff.isZero() ? completedFuture(null) : scheduler.completeAfter(backoff);
       List<PendingCommit> arrived = List.copyOf(queue);
       continueRound(
-          waited.thenCompose(unused -> probe.confirm()),
+          waited.thenCompose(unused -> probe.confirmHead()),
           List.of(),
           state -> {
             arrived.forEach(pending -> pending.headConfirmed = true);
@@ -179,7 +182,7 @@ public final class CommitLoop {
         return;
       }
       LogObject object = round.buildObject(attemptId, contention.getServerAddress());
-      creation = writer.create(object);
+      creation = writer.createLogFile(object);
     } catch (RuntimeException failure) {
       creation = CompletableFuture.failedFuture(failure);
     }
@@ -193,10 +196,10 @@ public final class CommitLoop {
       while (!queue.isEmpty() && !round.isFull()) {
         PendingCommit pending = queue.element();
         if (contention.shouldRedirect(pending.request, state.position())) {
-          redirect(queue.remove(), state);
+          redirectCommit(queue.remove(), state);
           continue;
         }
-        Decision decision = round.decide(pending);
+        Decision decision = round.decideCommit(pending);
         queue.remove();
         if (decision instanceof Answer answer && round.isEmpty()) {
           answerWithoutWrite(pending, answer, state);
@@ -209,31 +212,31 @@ public final class CommitLoop {
         }
       }
     } finally {
-      requeue(deferred);
+      requeueCommits(deferred);
     }
   }
 
   /** A stale state could refuse a batch that has committed, so the head is confirmed first. */
   private void answerWithoutWrite(PendingCommit pending, Answer answer, TableState state) {
     if (pending.headConfirmed) {
-      deliver(pending, answer, state);
+      deliverAnswer(pending, answer, state);
     } else {
       resumeAfter(
-          probe.confirm(),
+          probe.confirmHead(),
           pending,
           () -> {
             pending.headConfirmed = true;
-            enqueue(pending);
+            enqueueCommit(pending);
           });
     }
   }
 
   private void admitAgain(PendingCommit pending) {
-    resumeAfter(completedFuture(pending), pending, () -> admit(pending, false));
+    resumeAfter(completedFuture(pending), pending, () -> admitCommit(pending, false));
   }
 
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
-    follower.apply(file);
+    follower.applyLogFile(file);
     if (file.body().getAttemptId().equals(attemptId)) {
       contention.recordWin(file.getSequence());
       probe.recordConfirmation(startNanos);
@@ -241,11 +244,12 @@ public final class CommitLoop {
           () -> {
             creationListener.run();
             decided.forEach(
-                one -> one.answer().deliver(one.pending().response, file.body().getVersion()));
+                one ->
+                    one.answer().deliverAnswer(one.pending().response, file.body().getVersion()));
           });
     } else {
       contention.recordLoss();
-      requeue(decided.stream().map(Decided::pending).toList());
+      requeueCommits(decided.stream().map(Decided::pending).toList());
     }
     startRound();
   }
@@ -253,7 +257,7 @@ public final class CommitLoop {
   /** Runs {@code continuation} in the loop after {@code step}. A failure answers every request. */
   private <T> void continueRound(
       CompletableFuture<T> step, List<Decided> decided, Consumer<T> continuation) {
-    Futures.observe(
+    Futures.observeOutcome(
         step.thenAcceptAsync(continuation, loop),
         unused -> {},
         failure -> loop.execute(() -> failRound(decided, failure)));
@@ -271,19 +275,19 @@ public final class CommitLoop {
         () -> failed.forEach(pending -> pending.response.completeExceptionally(reported)));
   }
 
-  private void requeue(List<PendingCommit> commits) {
+  private void requeueCommits(List<PendingCommit> commits) {
     for (int index = commits.size() - 1; index >= 0; index--) {
       queue.addFirst(commits.get(index));
     }
   }
 
-  private void redirect(PendingCommit pending, TableState state) {
+  private void redirectCommit(PendingCommit pending, TableState state) {
     CommitResponse response =
         CommitResponse.newBuilder().setRedirectAddress(state.position().writerAddress()).build();
-    deliver(pending, new Decision.Response(response), state);
+    deliverAnswer(pending, new Decision.Response(response), state);
   }
 
-  private void deliver(PendingCommit pending, Answer answer, TableState state) {
-    scheduler.execute(() -> answer.deliver(pending.response, state.getVersion()));
+  private void deliverAnswer(PendingCommit pending, Answer answer, TableState state) {
+    scheduler.execute(() -> answer.deliverAnswer(pending.response, state.getVersion()));
   }
 }

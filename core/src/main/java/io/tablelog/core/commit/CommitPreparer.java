@@ -17,7 +17,8 @@ public final class CommitPreparer {
   }
 
   CompletableFuture<Void> loadFiles(PendingCommit pending) {
-    return LoadedCommit.load(pending.request, parts).thenAccept(loaded -> pending.loaded = loaded);
+    return LoadedCommit.loadCommit(pending.request, parts)
+        .thenAccept(loaded -> pending.loaded = loaded);
   }
 
   CompletableFuture<Void> lookUpBatch(PendingCommit pending) {
@@ -26,7 +27,7 @@ public final class CommitPreparer {
             state
                 .base()
                 .batches()
-                .lookup(pending.getBatch())
+                .lookUpBatch(pending.getBatch())
                 .thenAccept(
                     result ->
                         pending.batchLookup =
@@ -35,7 +36,7 @@ public final class CommitPreparer {
 
   CompletableFuture<Void> checkHistory(PendingCommit pending, LoadedCommit loaded) {
     return history
-        .check(pending.request, loaded, pending.historyCheck)
+        .checkHistory(pending.request, loaded, pending.historyCheck)
         .thenAccept(result -> pending.historyCheck = result);
   }
 }

@@ -24,35 +24,35 @@ sealed interface Decision {
      *
      * @param version the table version after the round
      */
-    void deliver(CompletableFuture<CommitResponse> future, long version);
+    void deliverAnswer(CompletableFuture<CommitResponse> future, long version);
   }
 
   record Response(CommitResponse response) implements Answer {
     @Override
-    public void deliver(CompletableFuture<CommitResponse> future, long version) {
+    public void deliverAnswer(CompletableFuture<CommitResponse> future, long version) {
       future.complete(response);
     }
   }
 
   record AcceptedControlRecord(long leaseId) implements Answer {
     @Override
-    public void deliver(CompletableFuture<CommitResponse> future, long version) {
-      future.complete(wrap(Accepted.newBuilder().setVersion(version).setLeaseId(leaseId)));
+    public void deliverAnswer(CompletableFuture<CommitResponse> future, long version) {
+      future.complete(wrapAccepted(Accepted.newBuilder().setVersion(version).setLeaseId(leaseId)));
     }
   }
 
   record Invalid(RuntimeException failure) implements Answer {
     @Override
-    public void deliver(CompletableFuture<CommitResponse> future, long version) {
+    public void deliverAnswer(CompletableFuture<CommitResponse> future, long version) {
       future.completeExceptionally(failure);
     }
   }
 
-  static Response accept(long version) {
-    return new Response(wrap(Accepted.newBuilder().setVersion(version)));
+  static Response acceptCommit(long version) {
+    return new Response(wrapAccepted(Accepted.newBuilder().setVersion(version)));
   }
 
-  static Response refuse(Refusal refusal) {
+  static Response refuseCommit(Refusal refusal) {
     return new Response(CommitResponse.newBuilder().setRefusal(refusal).build());
   }
 
@@ -63,10 +63,10 @@ sealed interface Decision {
         || original.getSourceId().isEmpty()
         || sourceId.equals(original.getSourceId())) {
       return new Response(
-          wrap(Accepted.newBuilder().setVersion(original.getVersion()).setDuplicate(true)));
+          wrapAccepted(Accepted.newBuilder().setVersion(original.getVersion()).setDuplicate(true)));
     }
-    return refuse(
-        Refusals.create(
+    return refuseCommit(
+        Refusals.createRefusal(
                 Refusal.Reason.SOURCE_MISMATCH,
                 "Batch %d of writerId=%s was committed as version %d with sourceId=%s, not sourceId=%s;"
                     + " nothing was committed",
@@ -80,7 +80,7 @@ sealed interface Decision {
             .build());
   }
 
-  private static CommitResponse wrap(Accepted.Builder accepted) {
+  private static CommitResponse wrapAccepted(Accepted.Builder accepted) {
     return CommitResponse.newBuilder().setAccepted(accepted).build();
   }
 }

@@ -1,6 +1,6 @@
 package io.tablelog.core.commit;
 
-import static io.tablelog.core.commit.Refusals.require;
+import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
@@ -59,26 +59,26 @@ public final class HistoryChecker {
   /** Returns the conflict that already dooms a running transaction, if any. */
   public CompletableFuture<Optional<Refusal>> findEarlyConflict(CommitRequest request) {
     RequestValidator.validateFileSets(request.getRecord().getEntry().getData());
-    return LoadedCommit.load(request, parts)
+    return LoadedCommit.loadCommit(request, parts)
         .thenCompose(
-            commit -> probe.confirm().thenCompose(state -> checkEarly(request, commit, state)));
+            commit -> probe.confirmHead().thenCompose(state -> checkEarly(request, commit, state)));
   }
 
-  /** Returns whether {@link #check} has anything to do for {@code commit}. */
+  /** Returns whether {@link #checkHistory} has anything to do for {@code commit}. */
   static boolean isNeeded(LoadedCommit commit) {
     return commit.record().hasRetain() || !commit.readSet().isEmpty();
   }
 
   /** Checks a request against the known state, continuing from {@code previous} if there is one. */
-  CompletableFuture<Result> check(
+  CompletableFuture<Result> checkHistory(
       CommitRequest request, LoadedCommit commit, @Nullable Result previous) {
     if (commit.record().hasRetain()) {
       return checkRetention(commit.record().getRetain());
     }
     CompletableFuture<TableState> current =
         follower.getState().getVersion() < request.getReadVersion()
-            ? probe.confirm()
-            : probe.open();
+            ? probe.confirmHead()
+            : probe.openLog();
     return current.thenCompose(
         unused ->
             follower.runWithRecovery(
@@ -97,18 +97,19 @@ public final class HistoryChecker {
     Refusal refusal = RecordRules.checkRunningTransaction(request.getRecord().getEntry(), state);
     return refusal != null || !isNeeded(commit)
         ? completedFuture(Optional.ofNullable(refusal))
-        : check(request, commit, null).thenApply(result -> Optional.ofNullable(result.refusal()));
+        : checkHistory(request, commit, null)
+            .thenApply(result -> Optional.ofNullable(result.refusal()));
   }
 
   private CompletableFuture<Result> checkRetention(Retention retention) {
     return probe
-        .confirm()
+        .confirmHead()
         .thenCompose(
             state ->
                 LogSearch.findVersion(log, state.getSequence(), retention.getVersion())
                     .thenApply(
                         sequence -> {
-                          require(
+                          requireCondition(
                               sequence <= state.getSequence()
                                   && sequence == retention.getSequence(),
                               "sequence=%d does not hold version=%d",
@@ -122,7 +123,7 @@ public final class HistoryChecker {
       CommitRequest request, LoadedCommit commit, TableState state, @Nullable Result previous) {
     long readVersion = request.getReadVersion();
     Entry entry = commit.record().getEntry();
-    require(
+    requireCondition(
         readVersion >= entry.getBatch().getIncarnation() && readVersion <= state.getVersion(),
         "readVersion=%d is not a version of incarnation=%d; the head is version %d",
         readVersion,
@@ -169,7 +170,7 @@ public final class HistoryChecker {
       ReadSet readSet, long afterVersion, LogFile file, AtomicReference<Refusal> conflict) {
     Iterator<Entry> entries =
         file.getEntries().stream().filter(entry -> entry.getVersion() > afterVersion).iterator();
-    return Futures.loop(
+    return Futures.repeatStep(
             () -> {
               if (!entries.hasNext()) {
                 return completedFuture(false);
@@ -187,9 +188,10 @@ public final class HistoryChecker {
   }
 
   private CompletableFuture<ChangedFiles> loadNeededFiles(ReadSet readSet, DataChange change) {
-    return FileSets.load(change.getAdded(), parts, part -> readSet.needsPart(change, part, true))
+    return FileSets.loadFiles(
+            change.getAdded(), parts, part -> readSet.needsPart(change, part, true))
         .thenCombine(
-            FileSets.load(
+            FileSets.loadFiles(
                 change.getRemoved(), parts, part -> readSet.needsPart(change, part, false)),
             ChangedFiles::new);
   }
@@ -209,7 +211,7 @@ public final class HistoryChecker {
                     .findFirst()
                     .map(
                         file ->
-                            Refusals.create(
+                            Refusals.createRefusal(
                                     Refusal.Reason.FILE_NOT_LIVE,
                                     "File %s cannot be removed: it is not in version %d",
                                     file.getPath(),
@@ -223,7 +225,7 @@ public final class HistoryChecker {
   private CompletableFuture<Optional<Refusal>> checkRestore(LoadedCommit commit, TableState state) {
     DataChange change = commit.record().getEntry().getData();
     long version = change.getRestoredVersion();
-    require(
+    requireCondition(
         version >= state.getHeader().getIncarnation() && version <= state.getVersion(),
         "restoredVersion=%d is not a version of the current table, which has versions %d to %d",
         version,
@@ -245,13 +247,13 @@ public final class HistoryChecker {
                     .findMissing(ImmutableList.copyOf(commit.files().getAdded()))
                     .thenApply(
                         missing -> {
-                          require(
+                          requireCondition(
                               missing.isEmpty() && digest == target.header().getFileDigest(),
                               "The restore does not yield the files of version=%d",
                               version);
                           return Optional.empty();
                         }));
-    return Futures.recover(
+    return Futures.recoverFailure(
         verified,
         ServiceException.class,
         failure ->

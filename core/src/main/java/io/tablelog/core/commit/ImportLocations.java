@@ -5,11 +5,11 @@ final class ImportLocations {
   private ImportLocations() {}
 
   /** Returns whether {@code path} is {@code location} or lies under it. */
-  static boolean contains(String location, String path) {
+  static boolean containsPath(String location, String path) {
     return (path + "/").startsWith(location.endsWith("/") ? location : location + "/");
   }
 
-  static boolean overlap(String first, String second) {
-    return contains(first, second) || contains(second, first);
+  static boolean haveOverlap(String first, String second) {
+    return containsPath(first, second) || containsPath(second, first);
   }
 }

@@ -1,6 +1,6 @@
 package io.tablelog.core.commit;
 
-import static io.tablelog.core.commit.Refusals.require;
+import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.file.DataFile;
@@ -34,7 +34,7 @@ record LoadedCommit(
     @Nullable List<Integer> partitionFieldIds,
     @Nullable DamagedPartException damage) {
 
-  static CompletableFuture<LoadedCommit> load(CommitRequest request, PartStore parts) {
+  static CompletableFuture<LoadedCommit> loadCommit(CommitRequest request, PartStore parts) {
     if (!request.getRecord().getEntry().hasData()) {
       return completedFuture(
           new LoadedCommit(
@@ -49,13 +49,14 @@ record LoadedCommit(
         FileSets.loadVerified(change.getAdded(), parts)
             .thenCombine(FileSets.loadVerified(change.getRemoved(), parts), ChangedFiles::new);
     if (!isStaged(request)) {
-      return files.thenApply(loaded -> create(request, loaded, null));
+      return files.thenApply(loaded -> createCommit(request, loaded, null));
     }
-    return Futures.recover(
+    return Futures.recoverFailure(
         files.thenApplyAsync(
-            loaded -> create(request, loaded, null), parts.getScheduler().getBackgroundExecutor()),
+            loaded -> createCommit(request, loaded, null),
+            parts.getScheduler().getBackgroundExecutor()),
         DamagedPartException.class,
-        damage -> completedFuture(create(request, ChangedFiles.NONE, damage)));
+        damage -> completedFuture(createCommit(request, ChangedFiles.NONE, damage)));
   }
 
   static boolean isStaged(CommitRequest request) {
@@ -63,7 +64,7 @@ record LoadedCommit(
     return change.getAdded().getPartsCount() + change.getRemoved().getPartsCount() > 0;
   }
 
-  private static LoadedCommit create(
+  private static LoadedCommit createCommit(
       CommitRequest request, ChangedFiles files, @Nullable DamagedPartException damage) {
     LogRecord.Builder record = request.getRecord().toBuilder();
     DataChange change = record.getEntry().getData();
@@ -84,8 +85,9 @@ record LoadedCommit(
     for (DataFile file : files.getAdded()) {
       String path = file.getPath();
       if (change.getKind() == DataChange.Kind.IMPORT) {
-        require(
-            ImportLocations.contains(change.getImportLocation(), path) && !path.contains("/../"),
+        requireCondition(
+            ImportLocations.containsPath(change.getImportLocation(), path)
+                && !path.contains("/../"),
             "path=%s is outside importLocation=%s",
             path,
             change.getImportLocation());
@@ -109,7 +111,7 @@ record LoadedCommit(
     List<Integer> fieldIds = null;
     for (DataFile file : files.getAdded()) {
       List<Integer> fileFieldIds = file.getPartition().getFieldIds();
-      require(
+      requireCondition(
           fieldIds == null || fieldIds.equals(fileFieldIds),
           "The added files have different partition fields: %s and %s",
           fieldIds,

@@ -115,7 +115,7 @@ final class ReadSet {
     }
     Iterable<DataFile> reported =
         Iterables.limit(Iterables.filter(candidates, conflicts::test), MAXIMUM_REPORTED_FILE_COUNT);
-    return Refusals.create(
+    return Refusals.createRefusal(
             Refusal.Reason.CONFLICT,
             "Version %d (%s by writerId=%s) changed file %s, which this transaction"
                 + " %s, after readVersion=%d",
@@ -136,7 +136,7 @@ final class ReadSet {
     for (BoundPredicate predicate : predicates) {
       for (int fieldId : predicate.getFieldIds()) {
         if (schema.findField(fieldId).isEmpty()) {
-          return Refusals.create(
+          return Refusals.createRefusal(
                   Refusal.Reason.CONFLICT,
                   "Version %d dropped the column with fieldId=%d, which this transaction filtered on,"
                       + " after readVersion=%d",

@@ -1,6 +1,6 @@
 package io.tablelog.core.commit;
 
-import static io.tablelog.core.commit.Refusals.require;
+import static io.tablelog.core.commit.Refusals.requireCondition;
 
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.AlterTable;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class RecordRules {
   private RecordRules() {}
 
-  static @Nullable Refusal check(LoadedCommit commit, StateTransition state, long headSequence) {
+  static @Nullable Refusal checkRecord(
+      LoadedCommit commit, StateTransition state, long headSequence) {
     LogRecord record = commit.record();
     return switch (record.getKindCase()) {
       case ENTRY -> checkEntry(commit, state);
@@ -66,18 +67,19 @@ final class RecordRules {
   }
 
   static @Nullable Refusal checkIncarnation(long incarnation, TableHeaderOrBuilder header) {
-    require(
+    requireCondition(
         incarnation > 0 && incarnation <= header.getIncarnation(),
         "The table has no incarnation=%d",
         incarnation);
     return incarnation == header.getIncarnation() && header.hasDefinition()
         ? null
-        : Refusals.create(
+        : Refusals.createRefusal(
             Reason.TABLE_DROPPED, "The table created in version %d has been dropped", incarnation);
   }
 
   static Refusal refuseExpiredVersion(long version) {
-    return Refusals.create(Reason.VERSION_EXPIRED, "version=%d is no longer retained", version);
+    return Refusals.createRefusal(
+        Reason.VERSION_EXPIRED, "version=%d is no longer retained", version);
   }
 
   private static @Nullable Refusal checkEntry(LoadedCommit commit, StateTransition state) {
@@ -94,10 +96,11 @@ final class RecordRules {
   }
 
   private static @Nullable Refusal checkCreate(long incarnation, TableHeaderOrBuilder header) {
-    require(incarnation <= header.getIncarnation(), "The table has no incarnation=%d", incarnation);
+    requireCondition(
+        incarnation <= header.getIncarnation(), "The table has no incarnation=%d", incarnation);
     return incarnation == header.getIncarnation() && !header.hasDefinition()
         ? null
-        : Refusals.create(
+        : Refusals.createRefusal(
                 Reason.TABLE_EXISTS, "The table was created in version %d", header.getIncarnation())
             .toBuilder()
             .setVersion(header.getIncarnation())
@@ -106,10 +109,10 @@ final class RecordRules {
 
   private static @Nullable Refusal checkAlter(AlterTable alter, TableHeaderOrBuilder header) {
     long baseVersion = alter.getBaseDefinitionVersion();
-    require(
+    requireCondition(
         baseVersion <= header.getDefinitionVersion(), "No definition has version=%d", baseVersion);
     if (baseVersion != header.getDefinitionVersion()) {
-      return Refusals.create(
+      return Refusals.createRefusal(
               Reason.CONFLICT,
               "Version %d replaced the definition of version %d",
               header.getDefinitionVersion(),
@@ -139,9 +142,10 @@ final class RecordRules {
     if (refusal != null) {
       return refusal;
     }
-    require(commit.damage() == null, "A staged file list is unreadable: %s", commit.damage());
+    requireCondition(
+        commit.damage() == null, "A staged file list is unreadable: %s", commit.damage());
     List<Integer> partitionFieldIds = header.getDefinition().getPartitionFieldIdsList();
-    require(
+    requireCondition(
         commit.partitionFieldIds() == null || partitionFieldIds.equals(commit.partitionFieldIds()),
         "The added files have values for the partition fields %s, but the table has %s",
         commit.partitionFieldIds(),
@@ -157,11 +161,11 @@ final class RecordRules {
 
   private static @Nullable Refusal checkImport(String location, TableHeaderOrBuilder header) {
     return header.getImportLocationsList().stream()
-        .filter(imported -> ImportLocations.overlap(imported, location))
+        .filter(imported -> ImportLocations.haveOverlap(imported, location))
         .findFirst()
         .map(
             imported ->
-                Refusals.create(
+                Refusals.createRefusal(
                     Reason.ALREADY_ADDED,
                     "location=%s overlaps the earlier import of %s",
                     location,
@@ -174,8 +178,8 @@ final class RecordRules {
     if (lease == null) {
       return refuseClosedLease(upload.leaseId(), state.getHeader());
     }
-    return ConsumedUploads.contains(lease, upload.number())
-        ? Refusals.create(
+    return ConsumedUploads.containsUpload(lease, upload.number())
+        ? Refusals.createRefusal(
             Reason.ALREADY_ADDED,
             "Another commit has added files of upload=%d of leaseId=%d; write new files",
             upload.number(),
@@ -188,9 +192,9 @@ final class RecordRules {
   }
 
   private static Refusal refuseClosedLease(long leaseId, TableHeaderOrBuilder header) {
-    require(
+    requireCondition(
         leaseId > 0 && leaseId <= header.getLastLeaseId(), "leaseId=%d was never opened", leaseId);
-    return Refusals.create(
+    return Refusals.createRefusal(
         Reason.LEASE_CLOSED,
         "leaseId=%d is closed, so cleanup may have deleted its files; write them again",
         leaseId);
@@ -211,7 +215,7 @@ final class RecordRules {
     boolean marked = lease.getMarkedSequence() != 0;
     return lease.getRenewalCount() == renewalCount && (marked || !expectsMark)
         ? null
-        : Refusals.create(
+        : Refusals.createRefusal(
             Reason.SUPERSEDED,
             "leaseId=%d has renewalCount=%d and marked=%b",
             leaseId,
@@ -223,11 +227,11 @@ final class RecordRules {
       PublishCheckpoint publication, StateTransition state, long headSequence) {
     long currentSequence = state.getHeader().getCheckpoint().getSequence();
     if (!publication.getPrevious().equals(state.getHeader().getCheckpoint())) {
-      return Refusals.create(
+      return Refusals.createRefusal(
           Reason.SUPERSEDED, "The current checkpoint is at sequence=%d", currentSequence);
     }
     long sequence = publication.getCheckpoint().getSequence();
-    require(
+    requireCondition(
         sequence > currentSequence && sequence <= headSequence,
         "A checkpoint needs a sequence from %d to %d, not %d",
         currentSequence + 1,
@@ -240,12 +244,12 @@ final class RecordRules {
   private static @Nullable Refusal checkRetention(Retention retention, StateTransition state) {
     long currentVersion = state.getHeader().getRetention().getVersion();
     if (retention.getVersion() <= currentVersion) {
-      return Refusals.create(
+      return Refusals.createRefusal(
           Reason.SUPERSEDED, "Retention already starts at version %d", currentVersion);
     }
     for (Lease lease : state.getLeases()) {
       if (lease.hasPinnedVersion() && lease.getPinnedVersion() < retention.getVersion()) {
-        return Refusals.create(
+        return Refusals.createRefusal(
             Reason.SUPERSEDED,
             "leaseId=%d pins version %d",
             lease.getId(),
@@ -257,7 +261,7 @@ final class RecordRules {
 
   private static @Nullable Refusal checkProgress(
       CleanupProgress progress, TableHeaderOrBuilder header, long headSequence) {
-    require(
+    requireCondition(
         progress.getSweptSequence() <= headSequence
             && progress.getDeletedThrough().getVersion() <= header.getRetention().getVersion()
             && progress.getDeletedThrough().getSequence() <= header.getRetention().getSequence(),

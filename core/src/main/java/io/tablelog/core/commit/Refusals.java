@@ -10,13 +10,13 @@ final class Refusals {
   private Refusals() {}
 
   @FormatMethod
-  static Refusal create(Refusal.Reason reason, String format, Object... arguments) {
+  static Refusal createRefusal(Refusal.Reason reason, String format, Object... arguments) {
     return Refusal.newBuilder().setReason(reason).setMessage(format.formatted(arguments)).build();
   }
 
   /** Rejects a malformed request unless {@code condition} holds. */
   @FormatMethod
-  static void require(boolean condition, String format, @Nullable Object... arguments) {
+  static void requireCondition(boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new ServiceException(
           ServiceException.Code.INVALID_REQUEST, format.formatted(arguments));

@@ -1,6 +1,6 @@
 package io.tablelog.core.commit;
 
-import static io.tablelog.core.commit.Refusals.require;
+import static io.tablelog.core.commit.Refusals.requireCondition;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
@@ -26,9 +26,9 @@ final class RequestValidator {
   private RequestValidator() {}
 
   /** Throws a ServiceException or an IllegalArgumentException if {@code request} is malformed. */
-  static void validate(CommitRequest request) {
+  static void validateRequest(CommitRequest request) {
     LogRecord record = request.getRecord();
-    require(
+    requireCondition(
         record.getSerializedSize() <= MAXIMUM_RECORD_BYTE_COUNT,
         "The record has %d bytes, but the limit is %d",
         record.getSerializedSize(),
@@ -39,7 +39,7 @@ final class RequestValidator {
       case RENEW_LEASE -> validateRenewal(record.getRenewLease());
       case PUBLISH_CHECKPOINT ->
           parseMetadataKey(record.getPublishCheckpoint().getCheckpoint().getManifest());
-      case KIND_NOT_SET -> require(false, "The request has no record of a known kind");
+      case KIND_NOT_SET -> requireCondition(false, "The request has no record of a known kind");
       case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP -> {}
     }
   }
@@ -48,7 +48,7 @@ final class RequestValidator {
   static void validateFileSets(DataChange change) {
     long addedCount = change.getAdded().getFileCount();
     long removedCount = change.getRemoved().getFileCount();
-    require(
+    requireCondition(
         addedCount >= 0
             && removedCount >= 0
             && Math.max(addedCount, removedCount) <= MAXIMUM_FILE_COUNT,
@@ -68,7 +68,7 @@ final class RequestValidator {
   }
 
   static Upload parseKey(String key, String prefix) {
-    return Upload.parse(key)
+    return Upload.parseKey(key)
         .filter(upload -> key.startsWith(prefix))
         .orElseThrow(
             () ->
@@ -77,8 +77,8 @@ final class RequestValidator {
   }
 
   private static void validateEntry(Entry entry) {
-    require(!entry.getBatch().getWriterId().isEmpty(), "writerId must not be empty");
-    require(
+    requireCondition(!entry.getBatch().getWriterId().isEmpty(), "writerId must not be empty");
+    requireCondition(
         entry.getBatch().getBatchNumber() >= 0,
         "batchNumber=%d must not be negative",
         entry.getBatch().getBatchNumber());
@@ -91,7 +91,7 @@ final class RequestValidator {
       case CREATE -> {
         var unused = TableDefinition.fromProto(entry.getCreate());
       }
-      case CHANGE_NOT_SET -> require(false, "The entry has no change of a known kind");
+      case CHANGE_NOT_SET -> requireCondition(false, "The entry has no change of a known kind");
       case ALTER, DROP -> {}
     }
   }
@@ -101,26 +101,26 @@ final class RequestValidator {
     validateLength("importLocation", change.getImportLocation());
     switch (change.getKind()) {
       case COMPACTION ->
-          require(
+          requireCondition(
               change.getAdded().getRowCount() == change.getRemoved().getRowCount(),
               "A compaction must keep all rows, but it removes %d and adds %d",
               change.getRemoved().getRowCount(),
               change.getAdded().getRowCount());
       case IMPORT ->
-          require(
+          requireCondition(
               change.getImportLocation().startsWith("/")
                   || change.getImportLocation().contains("://"),
               "importLocation=%s must be an absolute path or a URI",
               change.getImportLocation());
       case UNRECOGNIZED ->
-          require(false, "kind=%d of the change is unknown", change.getKindValue());
+          requireCondition(false, "kind=%d of the change is unknown", change.getKindValue());
       case WRITE, RESTORE -> {}
     }
   }
 
   private static void validateOpenLease(OpenLease open) {
     validateLength("owner", open.getOwner());
-    require(
+    requireCondition(
         open.getTimeoutMs() > 0 && open.getTimeoutMs() <= MAXIMUM_LEASE_TIMEOUT.toMillis(),
         "The lease timeout of %d ms must be positive and at most %d days",
         open.getTimeoutMs(),
@@ -129,7 +129,7 @@ final class RequestValidator {
 
   private static void validateRenewal(RenewLease renewal) {
     long durationMs = renewal.getReservation().getDurationMs();
-    require(
+    requireCondition(
         durationMs >= 0 && durationMs <= MAXIMUM_RESERVATION.toMillis(),
         "The reservation of %d ms must last at most %d s",
         durationMs,
@@ -143,7 +143,7 @@ final class RequestValidator {
   }
 
   private static void validateLength(String name, String value) {
-    require(
+    requireCondition(
         value.length() <= MAXIMUM_TEXT_LENGTH,
         "%s has %d characters, but the limit is %d",
         name,

@@ -28,7 +28,7 @@ final class Reservations {
   }
 
   /** Takes the current reservations from {@code leases}, and keeps the timers of known ones. */
-  void update(Collection<Lease> leases) {
+  void updateReservations(Collection<Lease> leases) {
     List<Lease> holders =
         leases.stream()
             .filter(Lease::hasReservation)

@@ -63,7 +63,7 @@ final class Round {
         aheadMs > 0 && aheadMs <= MAXIMUM_CLOCK_CORRECTION_MS ? wallTimeMs + aheadMs : wallTimeMs;
     transition = new StateTransition(state.control(), state.getSequence() + 1, timestampMs);
     batches.advanceTo(state);
-    reservations.update(transition.getLeases());
+    reservations.updateReservations(transition.getLeases());
   }
 
   boolean isEmpty() {
@@ -76,7 +76,7 @@ final class Round {
 
   LogObject buildObject(String attemptId, String writerAddress) {
     return transition
-        .describe(LogObject.newBuilder())
+        .describeState(LogObject.newBuilder())
         .setAttemptId(attemptId)
         .setPreviousChecksum(state.position().checksum())
         .setWriterAddress(writerAddress)
@@ -85,7 +85,7 @@ final class Round {
   }
 
   /** Decides a request, and adds its record to the object if it is accepted. */
-  Decision decide(PendingCommit pending) {
+  Decision decideCommit(PendingCommit pending) {
     LoadedCommit commit = pending.loaded;
     if (commit == null) {
       return Postponed.NEEDS_PREPARATION;
@@ -100,7 +100,7 @@ final class Round {
     if (earlyDecision == null) {
       earlyDecision = checkReservations(commit);
     }
-    return earlyDecision != null ? earlyDecision : accept(commit.record());
+    return earlyDecision != null ? earlyDecision : acceptRecord(commit.record());
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
@@ -121,8 +121,8 @@ final class Round {
 
   private @Nullable Decision checkRules(LoadedCommit commit) {
     try {
-      Refusal refusal = RecordRules.check(commit, transition, state.getSequence());
-      return refusal == null ? null : Decision.refuse(refusal);
+      Refusal refusal = RecordRules.checkRecord(commit, transition, state.getSequence());
+      return refusal == null ? null : Decision.refuseCommit(refusal);
     } catch (ServiceException | IllegalArgumentException failure) {
       return new Decision.Invalid(failure);
     }
@@ -134,7 +134,7 @@ final class Round {
       return Postponed.NEEDS_PREPARATION;
     }
     if (checked.refusal() != null) {
-      return Decision.refuse(checked.refusal());
+      return Decision.refuseCommit(checked.refusal());
     }
     if (readSet.isEmpty()) {
       return null;
@@ -164,7 +164,7 @@ final class Round {
       }
       Refusal conflict = readSet.findConflict(entry, ChangedFiles.decodeInline(entry.getData()));
       if (conflict != null) {
-        return Decision.refuse(conflict);
+        return Decision.refuseCommit(conflict);
       }
     }
     return null;
@@ -180,11 +180,11 @@ final class Round {
                 .build());
   }
 
-  private Decision accept(LogRecord requested) {
+  private Decision acceptRecord(LogRecord requested) {
     if (!requested.hasEntry()) {
-      add(requested);
+      addRecord(requested);
       if (requested.getRenewLease().hasReservation()) {
-        reservations.update(transition.getLeases());
+        reservations.updateReservations(transition.getLeases());
       }
       return new Decision.AcceptedControlRecord(
           requested.hasOpenLease() ? transition.getHeader().getLastLeaseId() : 0);
@@ -193,14 +193,14 @@ final class Round {
         requested.getEntry().toBuilder()
             .setVersion(transition.getHeader().getVersion() + 1)
             .build();
-    add(LogRecord.newBuilder().setEntry(entry).build());
+    addRecord(LogRecord.newBuilder().setEntry(entry).build());
     entries.add(entry);
     acceptedBatches.put(entry.getBatch(), TableVersion.createBatchRecord(entry));
-    return Decision.accept(entry.getVersion());
+    return Decision.acceptCommit(entry.getVersion());
   }
 
-  private void add(LogRecord record) {
-    transition.apply(record);
+  private void addRecord(LogRecord record) {
+    transition.applyRecord(record);
     records.add(record);
     byteCount += record.getSerializedSize();
   }

@@ -36,7 +36,7 @@ final class ChangePage {
     response.setThroughVersion(request.getAfterVersion());
   }
 
-  static CompletableFuture<ChangesResponse> read(
+  static CompletableFuture<ChangesResponse> readPage(
       ChangesRequest request, TableState head, LogReader log) {
     long afterVersion = request.getAfterVersion();
     long throughVersion = request.getThroughVersion();
@@ -68,7 +68,8 @@ final class ChangePage {
   private boolean addEntries(LogFile file) {
     for (Entry entry : file.getEntries()) {
       if (entry.getVersion() > request.getAfterVersion() && !isComplete()) {
-        Entry selected = predicate != null && entry.hasData() ? filter(entry, predicate) : entry;
+        Entry selected =
+            predicate != null && entry.hasData() ? filterEntry(entry, predicate) : entry;
         if (selected != null) {
           byteCount += selected.getSerializedSize();
           response.addEntries(
@@ -88,15 +89,15 @@ final class ChangePage {
         || response.getThroughVersion() == request.getThroughVersion();
   }
 
-  private static @Nullable Entry filter(Entry entry, BoundPredicate predicate) {
-    FileSet added = filter(entry.getData().getAdded(), predicate);
-    FileSet removed = filter(entry.getData().getRemoved(), predicate);
+  private static @Nullable Entry filterEntry(Entry entry, BoundPredicate predicate) {
+    FileSet added = filterEntry(entry.getData().getAdded(), predicate);
+    FileSet removed = filterEntry(entry.getData().getRemoved(), predicate);
     DataChange.Builder change = entry.getData().toBuilder().setAdded(added).setRemoved(removed);
     return isEmpty(added) && isEmpty(removed) ? null : entry.toBuilder().setData(change).build();
   }
 
   /** Keeps the totals of the whole set. */
-  private static FileSet filter(FileSet files, BoundPredicate predicate) {
+  private static FileSet filterEntry(FileSet files, BoundPredicate predicate) {
     return files.toBuilder()
         .setInlineFiles(
             FileList.of(

@@ -67,7 +67,8 @@ final class Checkpointer {
   synchronized void handleCreation() {
     long sequence = follower.getState().getSequence();
     if (sequence % LogHint.INTERVAL == 0 && hintUpdate.isDone()) {
-      hintUpdate = LogHint.write(parts.getObjectStore(), sequence).exceptionally(failure -> null);
+      hintUpdate =
+          LogHint.writeHint(parts.getObjectStore(), sequence).exceptionally(failure -> null);
     }
     startIfDue();
   }
@@ -79,13 +80,13 @@ final class Checkpointer {
         && scheduler.getNanoTime() - nextAttemptNanos >= 0
         && isDue(state)
         && !hasEarlierWriter(state, Long.MAX_VALUE)) {
-      var unused = start(true);
+      var unused = startCheckpoint(true);
     }
   }
 
   /** Writes a checkpoint of the head. Yields false if another writer published one first. */
-  synchronized CompletableFuture<Boolean> write() {
-    return start(false);
+  synchronized CompletableFuture<Boolean> writeAndPublish() {
+    return startCheckpoint(false);
   }
 
   /** Returns a future that completes when the running checkpoint and hint update have ended. */
@@ -93,7 +94,7 @@ final class Checkpointer {
     return CompletableFuture.allOf(attempt, hintUpdate);
   }
 
-  private CompletableFuture<Boolean> start(boolean automatic) {
+  private CompletableFuture<Boolean> startCheckpoint(boolean automatic) {
     CompletableFuture<Boolean> published =
         attempt
             .thenComposeAsync(unused -> openLease(), scheduler)
@@ -102,7 +103,7 @@ final class Checkpointer {
         published.handle(
             (result, failure) -> {
               if (failure != null) {
-                recordFailure(Futures.unwrap(failure));
+                recordFailure(Futures.unwrapFailure(failure));
               }
               return null;
             });
@@ -164,7 +165,7 @@ final class Checkpointer {
                                 state ->
                                     writeParts(
                                         state, new Upload(leaseId, uploadNumber.incrementAndGet())))
-                            .thenCompose(this::publish));
+                            .thenCompose(this::publishCheckpoint));
     renewUntilDone(leaseId, published);
     return published
         .handle((result, failure) -> Boolean.TRUE.equals(result))
@@ -176,16 +177,16 @@ final class Checkpointer {
     if (!state.hasCurrentBase() && !loader.isDamaged(state.getHeader().getCheckpoint())) {
       throw new StorageException("The current checkpoint has not been loaded yet", true);
     }
-    return CheckpointWriter.write(state, new PartWriter(parts, upload));
+    return CheckpointWriter.writeCheckpoint(state, new PartWriter(parts, upload));
   }
 
-  private CompletableFuture<Boolean> publish(PublishCheckpoint publication) {
+  private CompletableFuture<Boolean> publishCheckpoint(PublishCheckpoint publication) {
     return committer
         .apply(LogRecord.newBuilder().setPublishCheckpoint(publication).build())
         .thenCompose(
             response ->
                 response.hasAccepted()
-                    ? LogHint.write(parts.getObjectStore(), follower.getState().getSequence())
+                    ? LogHint.writeHint(parts.getObjectStore(), follower.getState().getSequence())
                         .thenCombine(follower.rebaseOnCheckpoint(), (written, rebased) -> true)
                     : completedFuture(false));
   }
@@ -199,12 +200,12 @@ final class Checkpointer {
     LogRecord renewal =
         LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(leaseId)).build();
     Scheduler.Cancellable timer =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             settings.checkpointLeaseTimeout().dividedBy(4),
             () -> {
               var unused = committer.apply(renewal);
               renewUntilDone(leaseId, work);
             });
-    Futures.observe(work, result -> timer.cancel(), failure -> timer.cancel());
+    Futures.observeOutcome(work, result -> timer.cancelTask(), failure -> timer.cancelTask());
   }
 }

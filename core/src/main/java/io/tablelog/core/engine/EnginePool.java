@@ -40,13 +40,13 @@ public final class EnginePool implements TableService {
   public EnginePool(
       ObjectStore warehouse, Scheduler scheduler, EngineSettings settings, int partByteCount) {
     this.store = new HedgingObjectStore(warehouse, scheduler);
-    this.resources = EngineResources.create(settings, scheduler, partByteCount);
+    this.resources = EngineResources.createResources(settings, scheduler, partByteCount);
   }
 
   /** Returns the engine of {@code table}, which need not exist. Does no I/O. */
   public TableEngine getEngine(String table) {
     TableEngine engine = engines.get(table);
-    return engine != null ? engine : addEngine(TableNames.validate(table));
+    return engine != null ? engine : addEngine(TableNames.validateName(table));
   }
 
   /** Returns the engines in memory, by table name. */
@@ -66,33 +66,33 @@ public final class EnginePool implements TableService {
   /** Discards all engines, and completes when their running checkpoints have ended. */
   public synchronized CompletableFuture<Void> shutDown() {
     if (evictionTimer != null) {
-      evictionTimer.cancel();
+      evictionTimer.cancelTask();
       evictionTimer = null;
     }
     List<CompletableFuture<Void>> checkpoints =
         engines.values().stream().map(TableEngine::awaitCheckpoint).toList();
     engines.clear();
-    return Futures.collect(checkpoints).thenRun(() -> {});
+    return Futures.collectResults(checkpoints).thenRun(() -> {});
   }
 
   @Override
-  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-    return Futures.call(() -> getEngine(request.getTable()).commit(request));
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+    return Futures.callOperation(() -> getEngine(request.getTable()).submitCommit(request));
   }
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return Futures.call(() -> getEngine(request.getTable()).checkConflicts(request));
+    return Futures.callOperation(() -> getEngine(request.getTable()).checkConflicts(request));
   }
 
   @Override
-  public CompletableFuture<ReadResponse> read(ReadRequest request) {
-    return Futures.call(() -> getEngine(request.getTable()).read(request));
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+    return Futures.callOperation(() -> getEngine(request.getTable()).readSnapshot(request));
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return Futures.call(() -> getEngine(request.getTable()).readChanges(request));
+    return Futures.callOperation(() -> getEngine(request.getTable()).readChanges(request));
   }
 
   private synchronized TableEngine addEngine(String table) {
@@ -107,7 +107,7 @@ public final class EnginePool implements TableService {
     evictionTimer =
         resources
             .scheduler()
-            .schedule(resources.settings().idleTimeout().dividedBy(4), this::evictIdleEngines);
+            .scheduleTask(resources.settings().idleTimeout().dividedBy(4), this::evictIdleEngines);
   }
 
   private synchronized void evictIdleEngines() {

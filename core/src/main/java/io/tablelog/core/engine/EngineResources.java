@@ -16,7 +16,8 @@ record EngineResources(
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
 
-  static EngineResources create(EngineSettings settings, Scheduler scheduler, int partByteCount) {
+  static EngineResources createResources(
+      EngineSettings settings, Scheduler scheduler, int partByteCount) {
     long logByteCount = Math.min(settings.cacheByteCount() / 8, MAXIMUM_LOG_CACHE_BYTE_COUNT);
     return new EngineResources(
         settings,

@@ -40,7 +40,7 @@ final class SnapshotReader {
     this.log = log;
   }
 
-  CompletableFuture<ReadResponse> read(ReadRequest request) {
+  CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
     if (!request.getResumeToken().isEmpty() && !request.hasVersion()) {
       throw new IllegalArgumentException("resumeToken requires the version of the first page");
     }
@@ -49,7 +49,8 @@ final class SnapshotReader {
             ? Optional.of(BoundPredicate.fromProto(request.getPredicate()))
             : Optional.empty();
     return switch (request.getSelectorCase()) {
-      case SELECTOR_NOT_SET -> probe.confirm().thenCompose(state -> readHead(request, predicate));
+      case SELECTOR_NOT_SET ->
+          probe.confirmHead().thenCompose(state -> readHead(request, predicate));
       case MAX_STALENESS_MS ->
           reachVersion(request.getMinimumVersion(), Duration.ofMillis(request.getMaxStalenessMs()))
               .thenCompose(state -> readHead(request, predicate));
@@ -66,13 +67,13 @@ final class SnapshotReader {
   CompletableFuture<TableState> reachVersion(long version, Duration maxStaleness) {
     TableState state = follower.findState();
     return state == null || state.getVersion() < version
-        ? probe.confirm()
+        ? probe.confirmHead()
         : probe.confirmWithin(maxStaleness);
   }
 
   private CompletableFuture<Long> findVersionAt(long timestampMs) {
     return probe
-        .confirm()
+        .confirmHead()
         .thenCompose(
             state ->
                 LogSearch.findFirst(
@@ -84,7 +85,7 @@ final class SnapshotReader {
                     ServiceException.Code.VERSION_UNAVAILABLE,
                     "The table has no version at or before " + Instant.ofEpochMilli(timestampMs));
               }
-              return log.read(laterSequence - 1);
+              return log.readFile(laterSequence - 1);
             })
         .thenApply(file -> file.body().getVersion());
   }
@@ -133,7 +134,7 @@ final class SnapshotReader {
         ? completedFuture(response)
         : version
             .files()
-            .scan(predicate.get(), request.getResumeToken(), PAGE_BYTE_COUNT)
+            .scanFiles(predicate.get(), request.getResumeToken(), PAGE_BYTE_COUNT)
             .thenApply(
                 page ->
                     response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
@@ -166,7 +167,7 @@ final class SnapshotReader {
         : state
             .base()
             .batches()
-            .lookup(key)
+            .lookUpBatch(key)
             .thenApply(lookup -> Optional.ofNullable(lookup.record()));
   }
 }

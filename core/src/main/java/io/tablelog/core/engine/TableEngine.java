@@ -102,8 +102,8 @@ public final class TableEngine implements TableService {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-    return serve(estimateByteCount(request), () -> commitLoop.submit(request))
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+    return serveRequest(estimateByteCount(request), () -> commitLoop.submitCommit(request))
         .thenApply(
             response ->
                 response.hasRefusal()
@@ -115,7 +115,7 @@ public final class TableEngine implements TableService {
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return serve(estimateByteCount(request), () -> history.findEarlyConflict(request))
+    return serveRequest(estimateByteCount(request), () -> history.findEarlyConflict(request))
         .thenApply(
             refusal ->
                 refusal
@@ -128,27 +128,27 @@ public final class TableEngine implements TableService {
   }
 
   @Override
-  public CompletableFuture<ReadResponse> read(ReadRequest request) {
-    return serve(
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+    return serveRequest(
         BYTES_PER_REQUEST,
-        () -> reader.read(request).whenComplete((response, failure) -> repairCheckpoint()));
+        () -> reader.readSnapshot(request).whenComplete((response, failure) -> repairCheckpoint()));
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return serve(
+    return serveRequest(
         BYTES_PER_REQUEST,
         () ->
             reader
                 .reachVersion(request.getThroughVersion(), ChronoUnit.FOREVER.getDuration())
                 .thenComposeAsync(
-                    state -> ChangePage.read(request, state, log),
+                    state -> ChangePage.readPage(request, state, log),
                     scheduler.getBackgroundExecutor()));
   }
 
   /** Returns a state that includes every log object created before this call. */
   public CompletableFuture<TableState> confirmHead() {
-    return serve(BYTES_PER_REQUEST, probe::confirm);
+    return serveRequest(BYTES_PER_REQUEST, probe::confirmHead);
   }
 
   /**
@@ -163,7 +163,8 @@ public final class TableEngine implements TableService {
               return newest.isEmpty()
                   ? CompletableFuture.completedFuture(null)
                   : CompletableFuture.allOf(
-                      writer.verifyStore(), state.base().batches().lookup(newest.get(0).getKey()));
+                      writer.verifyStore(),
+                      state.base().batches().lookUpBatch(newest.get(0).getKey()));
             });
   }
 
@@ -175,7 +176,7 @@ public final class TableEngine implements TableService {
   /** Runs {@code operation} on a retained version, and again if it meets a damaged checkpoint. */
   public <T> CompletableFuture<T> runAtVersion(
       long version, Function<TableVersion, CompletableFuture<T>> operation) {
-    return serve(
+    return serveRequest(
         BYTES_PER_REQUEST,
         () ->
             reader
@@ -185,17 +186,17 @@ public final class TableEngine implements TableService {
 
   /** Loads the whole file index into the cache. */
   public CompletableFuture<Void> loadIndex() {
-    return serve(
+    return serveRequest(
         BYTES_PER_REQUEST,
         () ->
             probe
-                .open()
+                .openLog()
                 .thenCompose(unused -> follower.runWithRecovery(state -> state.files().loadAll())));
   }
 
   /** Writes a checkpoint of the head. Yields false if another writer published one first. */
   public CompletableFuture<Boolean> writeCheckpoint() {
-    return serve(BYTES_PER_REQUEST, checkpointer::write);
+    return serveRequest(BYTES_PER_REQUEST, checkpointer::writeAndPublish);
   }
 
   /** Returns a future that completes when the running checkpoint, if any, has ended. */
@@ -207,8 +208,9 @@ public final class TableEngine implements TableService {
    * Reads the whole log and file index from the store, bypassing the caches, and lists all data
    * files. Imported files are not checked.
    */
-  public CompletableFuture<Verification> verify() {
-    return serve(BYTES_PER_REQUEST, () -> new TableVerifier(name, store, scheduler).verify());
+  public CompletableFuture<Verification> verifyTable() {
+    return serveRequest(
+        BYTES_PER_REQUEST, () -> new TableVerifier(name, store, scheduler).verifyTable());
   }
 
   public String getName() {
@@ -239,7 +241,8 @@ public final class TableEngine implements TableService {
   }
 
   private CompletableFuture<CommitResponse> commitRecord(LogRecord record) {
-    return commitLoop.submit(CommitRequest.newBuilder().setTable(name).setRecord(record).build());
+    return commitLoop.submitCommit(
+        CommitRequest.newBuilder().setTable(name).setRecord(record).build());
   }
 
   /**
@@ -253,7 +256,8 @@ public final class TableEngine implements TableService {
     }
   }
 
-  private <T> CompletableFuture<T> serve(long byteCount, Supplier<CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> serveRequest(
+      long byteCount, Supplier<CompletableFuture<T>> operation) {
     lastUseNanos = scheduler.getNanoTime();
     // A large request may take only half of the queue, which leaves room for appends and plans.
     long limit =
@@ -266,12 +270,12 @@ public final class TableEngine implements TableService {
       return CompletableFuture.failedFuture(
           new ServiceException(Code.OVERLOADED, "The request queue of table=" + name + " is full"));
     }
-    return Futures.call(operation)
+    return Futures.callOperation(operation)
         .handle(
             (result, failure) -> {
               queuedByteCount.addAndGet(-charge);
               if (failure != null) {
-                throw translate(Futures.unwrap(failure));
+                throw translateFailure(Futures.unwrapFailure(failure));
               }
               return result;
             });
@@ -287,7 +291,7 @@ public final class TableEngine implements TableService {
         + BYTES_PER_CHANGED_FILE * Math.max(0, fileCount);
   }
 
-  private static ServiceException translate(Throwable failure) {
+  private static ServiceException translateFailure(Throwable failure) {
     if (failure instanceof ServiceException serviceFailure) {
       return serviceFailure;
     }

@@ -64,20 +64,20 @@ final class TableVerifier {
     probe = new HeadProbe(follower, scheduler);
   }
 
-  CompletableFuture<Verification> verify() {
+  CompletableFuture<Verification> verifyTable() {
     CompletableFuture<Void> checked =
         probe
-            .confirm()
+            .confirmHead()
             .thenCompose(unused -> follower.runWithRecovery(this::checkIndex))
             .thenCompose(this::checkLog)
             .thenCompose(unused -> checkDataFiles());
-    checked = Futures.recover(checked, CorruptLogException.class, this::reportFailure);
-    checked = Futures.recover(checked, DamagedPartException.class, this::reportFailure);
+    checked = Futures.recoverFailure(checked, CorruptLogException.class, this::reportFailure);
+    checked = Futures.recoverFailure(checked, DamagedPartException.class, this::reportFailure);
     return checked.thenApply(unused -> new Verification(version, sequence, fileCount, problems));
   }
 
   private CompletableFuture<Void> reportFailure(RuntimeException failure) {
-    report(String.valueOf(failure.getMessage()));
+    reportProblem(String.valueOf(failure.getMessage()));
     return completedFuture(null);
   }
 
@@ -87,14 +87,14 @@ final class TableVerifier {
     unseenFiles.clear();
     ByteString[] token = {ByteString.EMPTY};
     long[] digest = {0};
-    return Futures.loop(
+    return Futures.repeatStep(
             () ->
                 state
                     .files()
-                    .scan(BoundPredicate.ALWAYS_TRUE, token[0], PAGE_BYTE_COUNT)
+                    .scanFiles(BoundPredicate.ALWAYS_TRUE, token[0], PAGE_BYTE_COUNT)
                     .thenApply(
                         page -> {
-                          page.files().forEach(file -> expect(file, Long.MAX_VALUE));
+                          page.files().forEach(file -> expectFile(file, Long.MAX_VALUE));
                           digest[0] += page.files().getDigest();
                           token[0] = page.resumeToken();
                           return !token[0].isEmpty();
@@ -102,10 +102,11 @@ final class TableVerifier {
         .thenApply(
             unused -> {
               if (digest[0] != state.getHeader().getFileDigest()) {
-                report("The file index of version " + version + " does not match the log's digest");
+                reportProblem(
+                    "The file index of version " + version + " does not match the log's digest");
               }
               if (loader.isDamaged(state.getHeader().getCheckpoint())) {
-                report("The current checkpoint is damaged; the next checkpoint replaces it");
+                reportProblem("The current checkpoint is damaged; the next checkpoint replaces it");
               }
               return state;
             });
@@ -117,7 +118,7 @@ final class TableVerifier {
   }
 
   private CompletableFuture<Boolean> checkObject(LogFile file, long oldestVersion) {
-    replayed = StateTransition.replay(replayed, replayedChecksum, file);
+    replayed = StateTransition.replayLogFile(replayed, replayedChecksum, file);
     replayedChecksum = file.checksum();
     List<Entry> removals =
         file.getEntries().stream()
@@ -130,15 +131,15 @@ final class TableVerifier {
             removals,
             1,
             entry ->
-                FileSets.load(entry.getData().getRemoved(), parts, part -> true)
+                FileSets.loadFiles(entry.getData().getRemoved(), parts, part -> true)
                     .thenAccept(
                         lists ->
                             Iterables.concat(lists)
-                                .forEach(removed -> expect(removed, entry.getVersion() - 1))))
+                                .forEach(removed -> expectFile(removed, entry.getVersion() - 1))))
         .thenApply(unused -> true);
   }
 
-  private void expect(DataFile file, long lastVersion) {
+  private void expectFile(DataFile file, long lastVersion) {
     if (file.getPath().startsWith(Upload.DATA_PREFIX)) {
       unseenFiles.merge(
           file.getPath(),
@@ -155,14 +156,14 @@ final class TableVerifier {
             "",
             null,
             page -> page.forEach(this::checkSize))
-        .thenCompose(unused -> probe.confirm())
+        .thenCompose(unused -> probe.confirmHead())
         .thenCompose(this::reportMissingFiles);
   }
 
   private void checkSize(ObjectInfo object) {
     Expectation expected = unseenFiles.remove(object.key());
     if (expected != null && expected.byteCount() != object.byteCount()) {
-      report(
+      reportProblem(
           "File %s has %d bytes, expected %d"
               .formatted(object.key(), object.byteCount(), expected.byteCount()));
     }
@@ -183,7 +184,7 @@ final class TableVerifier {
             unseenFiles.forEach(
                 (path, expected) -> {
                   if (expected.lastVersion() >= oldestVersion) {
-                    report("File " + path + " of a retained version is missing");
+                    reportProblem("File " + path + " of a retained version is missing");
                   }
                 }));
   }
@@ -198,7 +199,7 @@ final class TableVerifier {
             expired,
             1,
             entry ->
-                FileSets.load(entry.getData().getRemoved(), parts, part -> true)
+                FileSets.loadFiles(entry.getData().getRemoved(), parts, part -> true)
                     .thenAccept(
                         lists ->
                             Iterables.concat(lists)
@@ -206,7 +207,7 @@ final class TableVerifier {
         .thenApply(unused -> true);
   }
 
-  private void report(String problem) {
+  private void reportProblem(String problem) {
     if (problems.size() < MAXIMUM_PROBLEM_COUNT) {
       problems.add(problem);
     }

@@ -14,7 +14,7 @@ public enum Operator {
   }
 
   /** Returns the operator that holds for exactly the non-null values for which this one fails. */
-  public Operator negate() {
+  public Operator getNegation() {
     return switch (this) {
       case LESS_THAN -> GREATER_THAN_OR_EQUAL;
       case LESS_THAN_OR_EQUAL -> GREATER_THAN;

@@ -16,7 +16,7 @@ public sealed interface Predicate extends Serializable {
    *
    * @throws IllegalArgumentException if a column is unknown or a literal has the wrong type
    */
-  default BoundPredicate bind(Schema schema) {
+  default BoundPredicate bindToSchema(Schema schema) {
     return new PredicateBinder(schema).bindPredicate(this, false, 1);
   }
 

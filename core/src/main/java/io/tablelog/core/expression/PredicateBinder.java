@@ -55,7 +55,7 @@ final class PredicateBinder {
   private static BoundPredicate bindComparison(
       Field field, Operator operator, Object object, boolean negated) {
     Literal literal = convertLiteral(field, object);
-    Operator bound = negated ? operator.negate() : operator;
+    Operator bound = negated ? operator.getNegation() : operator;
     if (!literal.exact()) {
       bound = bound.isUpperLimit() ? Operator.LESS_THAN_OR_EQUAL : Operator.GREATER_THAN;
     }
@@ -93,7 +93,7 @@ final class PredicateBinder {
 
   private static Literal convertLiteral(Field field, Object object) {
     try {
-      return Literal.convert(field.type(), object);
+      return Literal.convertObject(field.type(), object);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "Cannot compare column '%s': %s".formatted(field.name(), e.getMessage()), e);

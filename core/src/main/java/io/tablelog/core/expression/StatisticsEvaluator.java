@@ -111,7 +111,7 @@ final class StatisticsEvaluator {
           : mayContainAny(in, statistics);
     }
     Comparison comparison = (Comparison) leaf;
-    Operator operator = result ? comparison.operator() : comparison.operator().negate();
+    Operator operator = result ? comparison.operator() : comparison.operator().getNegation();
     if (comparison.floatingPoint()
         && statistics.nanCount() != 0
         && operator.acceptsComparison(Value.NAN.compareTo(comparison.value()))) {

@@ -260,7 +260,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     /** Adds the next partition value. Call it in the table's partitioning order. */
     @CanIgnoreReturnValue
     public Builder addPartitionValue(int fieldId, @Nullable Value value) {
-      return setPartition(partition.append(fieldId, value));
+      return setPartition(partition.appendValue(fieldId, value));
     }
 
     /** Adds one column's statistics, in any order. */

@@ -39,7 +39,7 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
       return list;
     }
     Builder builder = new Builder(0);
-    files.forEach(builder::add);
+    files.forEach(builder::addFile);
     return builder.build();
   }
 
@@ -146,7 +146,7 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     }
 
     @CanIgnoreReturnValue
-    public Builder add(DataFile file) {
+    public Builder addFile(DataFile file) {
       reserveFiles(1);
       writer.writeVarint(file.end - file.offset);
       writer.writeBytes(file.bytes, file.offset, file.end);

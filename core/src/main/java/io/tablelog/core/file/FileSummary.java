@@ -24,7 +24,7 @@ public final class FileSummary {
   private @Nullable Partition lastPartition;
 
   /** Adds a file, which must have the same partition fields as the earlier ones. */
-  public void add(DataFile file) {
+  public void addFile(DataFile file) {
     Partition partition = file.getPartition();
     if (lastPartition == null) {
       partitionFieldIds = partition.getFieldIds();
@@ -53,7 +53,7 @@ public final class FileSummary {
   }
 
   /** Returns an unpartitioned file with no rows, which holds the combined statistics. */
-  public DataFile build() {
+  public DataFile buildSummary() {
     DataFile.Builder summary = DataFile.builder().setPath("*");
     partitionColumns.forEach(column -> summary.addStatistics(column.toStatistics()));
     columns.forEach(column -> summary.addStatistics(column.toStatistics()));

@@ -49,7 +49,7 @@ public final class Partition implements Comparable<Partition>, Serializable {
   }
 
   /** Returns this partition with one more field at the end. */
-  public Partition append(int fieldId, @Nullable Value value) {
+  public Partition appendValue(int fieldId, @Nullable Value value) {
     checkArgument(fieldId >= 0 && fieldId < Integer.MAX_VALUE, "fieldId=%s is invalid", fieldId);
     checkArgument(indexOf(fieldId) < 0, "Partition already has fieldId=%s", fieldId);
     ByteWriter writer = new ByteWriter(bytes.length + 16);

@@ -33,7 +33,7 @@ final class PathCodec {
         MAX_PATH_BYTE_COUNT);
     Optional<Upload> upload =
         path.startsWith(Upload.DATA_PREFIX) && path.endsWith(SUFFIX)
-            ? Upload.parse(path)
+            ? Upload.parseKey(path)
             : Optional.empty();
     if (upload.isEmpty()) {
       writer.writeByte(VERBATIM);

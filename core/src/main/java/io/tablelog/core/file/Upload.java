@@ -25,7 +25,7 @@ public record Upload(long leaseId, long number) implements Serializable {
           "(?:data|metadata)/([1-9][0-9]{0,17})/([1-9][0-9]{0,17})/[A-Za-z0-9_][A-Za-z0-9_.-]{0,199}");
 
   /** Returns the upload that holds {@code key}, or empty if the key has another form. */
-  public static Optional<Upload> parse(String key) {
+  public static Optional<Upload> parseKey(String key) {
     Matcher matcher = KEY.matcher(key);
     return matcher.matches()
         ? Optional.of(

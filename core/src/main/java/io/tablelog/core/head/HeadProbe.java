@@ -52,7 +52,7 @@ public final class HeadProbe {
   }
 
   /** Returns the known state, loading the table if necessary. */
-  public CompletableFuture<TableState> open() {
+  public CompletableFuture<TableState> openLog() {
     TableState state = follower.findState();
     if (state != null) {
       return completedFuture(state);
@@ -61,11 +61,11 @@ public final class HeadProbe {
     synchronized (this) {
       loading = served.isEmpty() ? null : served.firstEntry().getValue();
     }
-    return loading == null ? confirm() : loading.thenApply(unused -> follower.getState());
+    return loading == null ? confirmHead() : loading.thenApply(unused -> follower.getState());
   }
 
   /** Returns a state that includes every object created before this call. */
-  public CompletableFuture<TableState> confirm() {
+  public CompletableFuture<TableState> confirmHead() {
     CompletableFuture<Void> confirmed;
     synchronized (this) {
       if (waiting == null) {
@@ -86,11 +86,11 @@ public final class HeadProbe {
       refreshes = inFlightCount == 0 && !isConfirmedWithin(maxStaleness.dividedBy(3));
     }
     if (!fresh) {
-      return confirm();
+      return confirmHead();
     }
     if (refreshes) {
       // Refreshing early keeps steady readers from ever waiting.
-      var unused = confirm();
+      var unused = confirmHead();
     }
     return completedFuture(follower.getState());
   }
@@ -131,8 +131,8 @@ public final class HeadProbe {
       lastProbeNanos = startNanos;
       windowSize = chooseWindowSize(startNanos);
     }
-    Futures.observe(
-        Futures.call(() -> follower.catchUp(windowSize)),
+    Futures.observeOutcome(
+        Futures.callOperation(() -> follower.catchUp(windowSize)),
         unused -> finishProbe(probeNumber, startNanos, null),
         failure -> finishProbe(probeNumber, startNanos, failure));
   }
@@ -149,7 +149,7 @@ public final class HeadProbe {
   private void startTimer(Duration delay) {
     if (!timerRunning) {
       timerRunning = true;
-      scheduler.schedule(
+      scheduler.scheduleTask(
           delay,
           () -> {
             synchronized (this) {

@@ -67,13 +67,13 @@ public final class LogFollower {
   }
 
   /** Applies {@code file} if it is the next object. An object already applied is ignored. */
-  public void apply(LogFile file) {
+  public void applyLogFile(LogFile file) {
     synchronized (this) {
       if (file.getSequence() <= getState().getSequence()) {
         return;
       }
-      TableState next = getState().apply(file);
-      recentVersions.add(next, file.byteCount());
+      TableState next = getState().applyLogFile(file);
+      recentVersions.addState(next, file.byteCount());
       state = next;
     }
     var unused = rebaseOnCheckpoint();
@@ -89,7 +89,7 @@ public final class LogFollower {
       // The stages below may run at once, and must see a rebase in progress.
       CompletableFuture<Void> finished = new CompletableFuture<>();
       rebase = finished;
-      Futures.observe(
+      Futures.observeOutcome(
           loader
               .readCheckpoint(published)
               .thenCompose(
@@ -120,21 +120,21 @@ public final class LogFollower {
   CompletableFuture<Void> catchUp(int windowSize) {
     TableState current = state;
     return current == null
-        ? LogHint.read(store).thenCompose(this::open)
+        ? LogHint.readHint(store).thenCompose(this::openLog)
         : LogSearch.findHead(log, current.getSequence(), windowSize).thenCompose(this::advanceTo);
   }
 
-  private CompletableFuture<Void> open(long hintedSequence) {
+  private CompletableFuture<Void> openLog(long hintedSequence) {
     if (hintedSequence == 0) {
       return LogSearch.findHead(log, 0, INITIAL_WINDOW_SIZE).thenCompose(this::advanceTo);
     }
     // The search for the head overlaps the loading of the hinted state.
     CompletableFuture<Long> head = LogSearch.findHead(log, hintedSequence, INITIAL_WINDOW_SIZE);
-    return log.find(hintedSequence)
+    return log.findFile(hintedSequence)
         .thenCompose(
             hinted ->
                 hinted.isEmpty()
-                    ? open(0)
+                    ? openLog(0)
                     : loader
                         .loadFrom(hinted.get().body().getCheckpoint(), hintedSequence)
                         .thenCompose(
@@ -150,7 +150,7 @@ public final class LogFollower {
         current.getSequence() + 1,
         sequence,
         file -> {
-          apply(file);
+          applyLogFile(file);
           return completedFuture(true);
         });
   }
@@ -158,43 +158,43 @@ public final class LogFollower {
   /** Reaches {@code sequence} from {@code start}, or from a checkpoint if that is much closer. */
   private CompletableFuture<Void> advanceFrom(Optional<TableState> start, long sequence) {
     if (start.isEmpty()) {
-      return loader.load(sequence).thenAccept(this::replaceIfNewer);
+      return loader.loadState(sequence).thenAccept(this::replaceIfNewer);
     }
-    return log.read(sequence)
+    return log.readFile(sequence)
         .thenCompose(
             file ->
                 file.body().getCheckpoint().getSequence() - start.get().getSequence()
                         > INITIAL_WINDOW_SIZE
-                    ? loader.load(sequence)
-                    : loader.replay(start.get(), sequence))
+                    ? loader.loadState(sequence)
+                    : loader.replayLog(start.get(), sequence))
         .thenAccept(this::replaceIfNewer);
   }
 
   private void replaceIfNewer(TableState loaded) {
     synchronized (this) {
       if (state == null || loaded.getSequence() > state.getSequence()) {
-        replace(loaded);
+        replaceState(loaded);
       }
     }
     var unused = rebaseOnCheckpoint();
   }
 
-  private synchronized void replace(TableState loaded) {
-    recentVersions.reset(loaded);
+  private synchronized void replaceState(TableState loaded) {
+    recentVersions.resetToState(loaded);
     state = loaded;
   }
 
   private CompletableFuture<Void> switchBase(Checkpoint checkpoint) {
     return getState()
         .files()
-        .prefetch(checkpoint.manifest().getFiles())
+        .prefetchParts(checkpoint.manifest().getFiles())
         .thenRun(
             () -> {
               synchronized (this) {
                 if (checkpoint.getSequence() > getState().base().getSequence()
                     && !loader.isDamaged(checkpoint.reference())) {
-                  state = getState().rebase(checkpoint);
-                  recentVersions.add(getState(), 0);
+                  state = getState().rebaseOnCheckpoint(checkpoint);
+                  recentVersions.addState(getState(), 0);
                 }
               }
             });
@@ -203,22 +203,22 @@ public final class LogFollower {
   private <T> CompletableFuture<T> runWithRecovery(
       Function<TableState, CompletableFuture<T>> operation, int fallbackCount) {
     TableState current = getState();
-    return Futures.recover(
-        Futures.call(() -> operation.apply(current)),
+    return Futures.recoverFailure(
+        Futures.callOperation(() -> operation.apply(current)),
         DamagedPartException.class,
         damage -> {
           if (current.base().getSequence() == 0) {
             // A staged file list is part of the log, and has no replacement.
             throw damage;
           }
-          return recover(
+          return recoverState(
                   current.base().reference(), damage, fallbackCount >= MAXIMUM_FALLBACK_COUNT)
               .thenCompose(unused -> runWithRecovery(operation, fallbackCount + 1));
         });
   }
 
   /** Replaces a state that is built on {@code damaged}. Concurrent calls share the work. */
-  private synchronized CompletableFuture<Void> recover(
+  private synchronized CompletableFuture<Void> recoverState(
       CheckpointReference damaged, DamagedPartException damage, boolean replaysLog) {
     loader.markDamaged(damaged);
     if (!recovery.isDone() || !getState().base().reference().equals(damaged)) {
@@ -229,7 +229,7 @@ public final class LogFollower {
     // A state that is merely old needs the newest checkpoint, because cleanup deleted its own.
     recovery =
         LogSearch.findHead(log, getState().getSequence(), 1)
-            .thenCompose(sequence -> loader.load(sequence, replaysLog ? 0 : sequence))
+            .thenCompose(sequence -> loader.loadState(sequence, replaysLog ? 0 : sequence))
             .thenCompose(this::replaceWhenCurrent);
     return recovery;
   }
@@ -239,10 +239,10 @@ public final class LogFollower {
     synchronized (this) {
       sequence = getState().getSequence();
       if (loaded.getSequence() >= sequence) {
-        replace(loaded);
+        replaceState(loaded);
         return completedFuture(null);
       }
     }
-    return loader.replay(loaded, sequence).thenCompose(this::replaceWhenCurrent);
+    return loader.replayLog(loaded, sequence).thenCompose(this::replaceWhenCurrent);
   }
 }

@@ -33,7 +33,7 @@ public final class RecentVersions {
   }
 
   /** Records {@code state}, which follows the previous one by an object of {@code byteCount}. */
-  synchronized void add(TableState state, int byteCount) {
+  synchronized void addState(TableState state, int byteCount) {
     logOffset += byteCount;
     items.put(state.getVersion(), new Item(state.toVersion(), state.getSequence(), logOffset));
     while (items.size() > MAXIMUM_COUNT
@@ -42,8 +42,8 @@ public final class RecentVersions {
     }
   }
 
-  synchronized void reset(TableState state) {
+  synchronized void resetToState(TableState state) {
     items.clear();
-    add(state, 0);
+    addState(state, 0);
   }
 }

@@ -64,14 +64,16 @@ public final class VersionResolver {
     CompletableFuture<TableVersion> recent =
         floor.version().header().getVersion() == version
             ? completedFuture(floor.version())
-            : log.read(floor.sequence() + 1)
+            : log.readFile(floor.sequence() + 1)
                 .thenApply(file -> applyThrough(floor.version(), file, version));
-    return Futures.recover(
+    return Futures.recoverFailure(
         recent.thenCompose(operation),
         DamagedPartException.class,
         damage -> {
           follower.getRecentVersions().removeThrough(version);
-          return probe.confirm().thenCompose(unused -> runAtLoadedVersion(version, operation, 0));
+          return probe
+              .confirmHead()
+              .thenCompose(unused -> runAtLoadedVersion(version, operation, 0));
         });
   }
 
@@ -80,13 +82,13 @@ public final class VersionResolver {
     requireRetained(follower.getState(), version);
     CompletableFuture<Loaded> loading = loadedVersions.getIfPresent(version);
     if (loading == null || loading.isCompletedExceptionally()) {
-      loading = load(version, fallbackCount >= MAXIMUM_FALLBACK_COUNT);
+      loading = loadVersion(version, fallbackCount >= MAXIMUM_FALLBACK_COUNT);
       loadedVersions.put(version, loading);
     }
     return loading.thenCompose(
         loaded ->
-            Futures.recover(
-                Futures.call(() -> operation.apply(loaded.version())),
+            Futures.recoverFailure(
+                Futures.callOperation(() -> operation.apply(loaded.version())),
                 DamagedPartException.class,
                 damage -> {
                   if (loaded.base().getSequence() == 0) {
@@ -97,20 +99,20 @@ public final class VersionResolver {
                   loadedVersions.invalidate(version);
                   // The usual cause is that retention has just passed this version.
                   return probe
-                      .confirm()
+                      .confirmHead()
                       .thenCompose(
                           unused -> runAtLoadedVersion(version, operation, fallbackCount + 1));
                 }));
   }
 
-  private CompletableFuture<Loaded> load(long version, boolean replaysLog) {
+  private CompletableFuture<Loaded> loadVersion(long version, boolean replaysLog) {
     return LogSearch.findVersion(log, follower.getState().getSequence(), version)
         .thenCompose(
             sequence ->
                 loader
-                    .load(sequence - 1, replaysLog ? 0 : sequence - 1)
+                    .loadState(sequence - 1, replaysLog ? 0 : sequence - 1)
                     .thenCombine(
-                        log.read(sequence),
+                        log.readFile(sequence),
                         (before, file) ->
                             new Loaded(
                                 applyThrough(before.toVersion(), file, version),
@@ -121,7 +123,7 @@ public final class VersionResolver {
     TableVersion current = before;
     for (Entry entry : file.getEntries()) {
       if (entry.getVersion() <= version) {
-        current = current.apply(entry, file.body().getTimestampMs());
+        current = current.applyEntry(entry, file.body().getTimestampMs());
       }
     }
     if (current.header().getVersion() != version) {

@@ -32,7 +32,7 @@ final class BoundsIndex implements Cacheable {
 
   /** {@code isFloatingPoint} says whether a file's NaN count removes its upper bound. */
   BoundsIndex(SortedFiles files, int fieldId, boolean isFloatingPoint) {
-    int count = files.size();
+    int count = files.getFileCount();
     byte[] @Nullable [] bounds = new byte[2 * count][];
     int position = 0;
     for (DataFile file : Iterables.concat(files.getBlocks())) {

@@ -51,13 +51,13 @@ final class BoundsQuery {
   CompletableFuture<BitSet> findCandidates(
       StoredPart part, boolean isRemoval, SortedFiles files, PartStore store) {
     return store
-        .derive(
+        .deriveValue(
             part.getReference(),
             getVariant(part, isRemoval),
             () ->
                 Work.computeValue(
                     store,
-                    files.size() > Work.MAX_INLINE_FILE_COUNT,
+                    files.getFileCount() > Work.MAX_INLINE_FILE_COUNT,
                     () -> new BoundsIndex(files, fieldId, isFloatingPoint)))
         .thenApply(index -> index.findCandidates(ranges));
   }

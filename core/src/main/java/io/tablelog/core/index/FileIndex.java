@@ -51,11 +51,11 @@ public final class FileIndex {
   }
 
   /** Returns a checkpoint's index, without I/O. */
-  public static FileIndex open(PartStore store, FileIndexManifest manifest) {
+  public static FileIndex openIndex(PartStore store, FileIndexManifest manifest) {
     if (manifest.getPartsCount() > 0) {
       PartCodec.prepareCodec(store);
     }
-    return createEmpty(store).rebase(manifest);
+    return createEmpty(store).rebaseOnManifest(manifest);
   }
 
   /** Returns the keys of a checkpoint's parts. A checkpoint never refers to a staged part. */
@@ -67,12 +67,12 @@ public final class FileIndex {
    * Applies an entry, without I/O. The caller has verified both sets, and guarantees that removed
    * files are live, that added files are not, and that all files have the same partition fields.
    */
-  public FileIndex apply(long version, FileSet added, FileSet removed) {
+  public FileIndex applyChange(long version, FileSet added, FileSet removed) {
     checkArgument(
         version > lastVersion, "version=%s is not after version %s", version, lastVersion);
     List<Integer> fieldIds =
         sources.isEmpty() ? findPartitionFieldIds(added) : sources.partitionFieldIds();
-    Tail tail = sources.tail().append(version, added, removed);
+    Tail tail = sources.tail().appendChange(version, added, removed);
     return new FileIndex(
         store, base, new Sources(sources.checkpointParts(), tail, fieldIds), version);
   }
@@ -80,7 +80,7 @@ public final class FileIndex {
   /**
    * Returns the index after a drop at {@code version}. Later files may be partitioned otherwise.
    */
-  public FileIndex clear(long version) {
+  public FileIndex clearFiles(long version) {
     return new FileIndex(store, new Base(version, 0, List.of()), Sources.EMPTY, version);
   }
 
@@ -91,9 +91,9 @@ public final class FileIndex {
    * @param resumeToken empty, or from the previous page of any index that has the same files
    * @param maxByteCount limits the page's encoding, but a page has one file if any remain
    */
-  public CompletableFuture<FilePage> scan(
+  public CompletableFuture<FilePage> scanFiles(
       BoundPredicate predicate, ByteString resumeToken, int maxByteCount) {
-    return Futures.call(
+    return Futures.callOperation(
         () ->
             new PageScan(sources, store, predicate, resumeToken.toByteArray(), maxByteCount)
                 .readPage());
@@ -134,7 +134,7 @@ public final class FileIndex {
   /**
    * Loads the parts of {@code manifest} that warm scans would otherwise wait for after a rebase.
    */
-  public CompletableFuture<Void> prefetch(FileIndexManifest manifest) {
+  public CompletableFuture<Void> prefetchParts(FileIndexManifest manifest) {
     return Work.runInBackground(store, () -> loadParts(findReplacementParts(manifest)));
   }
 
@@ -142,7 +142,7 @@ public final class FileIndex {
    * Returns an index with the same files that builds on {@code manifest}, without I/O. A manifest
    * from before this index's checkpoint or drop is ignored.
    */
-  public FileIndex rebase(FileIndexManifest manifest) {
+  public FileIndex rebaseOnManifest(FileIndexManifest manifest) {
     long version = manifest.getVersion();
     if (version < base.version()) {
       return this;

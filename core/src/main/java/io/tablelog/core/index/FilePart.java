@@ -11,13 +11,13 @@ record FilePart(SortedFiles added, SortedFiles removed) implements Cacheable {
   static final FilePart EMPTY = new FilePart(SortedFiles.EMPTY, SortedFiles.EMPTY);
 
   /** Returns the opposite change. */
-  FilePart negate() {
+  FilePart negateFiles() {
     return new FilePart(/* added= */ removed, /* removed= */ added);
   }
 
   /** Returns this change followed by {@code later}, none of whose files is lower. */
-  FilePart concat(FilePart later) {
-    return new FilePart(added.concat(later.added), removed.concat(later.removed));
+  FilePart concatFiles(FilePart later) {
+    return new FilePart(added.concatFiles(later.added), removed.concatFiles(later.removed));
   }
 
   /** Returns the merge inputs for the files in {@code range}. */

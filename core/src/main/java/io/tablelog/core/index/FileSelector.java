@@ -62,9 +62,9 @@ final class FileSelector {
     boolean isWholeSource =
         source instanceof StoredPart part
             && ranges.size() == 1
-            && ranges.get(0).contains(part.getRange());
+            && ranges.get(0).containsRange(part.getRange());
     List<Span> spans =
-        isWholeSource ? List.of(new Span(0, files.size())) : findSpans(files, ranges);
+        isWholeSource ? List.of(new Span(0, files.getFileCount())) : findSpans(files, ranges);
     int fileCount = 0;
     for (Span span : spans) {
       fileCount += span.to() - span.from();
@@ -75,7 +75,7 @@ final class FileSelector {
     BoundsQuery query = boundsQuery;
     if (query != null && source instanceof StoredPart part) {
       // Building an index costs a few evaluations per file, which a narrow scan would not recover.
-      if (fileCount >= files.size() / 8
+      if (fileCount >= files.getFileCount() / 8
           || (fileCount > MAX_UNINDEXED_FILE_COUNT && query.isIndexed(part, isRemoval, store))) {
         return query
             .findCandidates(part, isRemoval, files, store)
@@ -108,17 +108,19 @@ final class FileSelector {
     List<Span> spans = new ArrayList<>(1);
     for (int next = 0; next < ranges.size(); ) {
       int from = files.findIndex(ranges.get(next).start());
-      if (from == files.size()) {
+      if (from == files.getFileCount()) {
         break;
       }
       int to = files.findIndex(ranges.get(next).end());
       spans.add(new Span(from, to));
-      if (to == files.size()) {
+      if (to == files.getFileCount()) {
         break;
       }
       next =
           Search.findNext(
-              next + 1, ranges.size(), i -> files.get(to).compareToKey(ranges.get(i).end()) < 0);
+              next + 1,
+              ranges.size(),
+              i -> files.getFile(to).compareToKey(ranges.get(i).end()) < 0);
     }
     return spans;
   }
@@ -132,9 +134,10 @@ final class FileSelector {
         continue;
       }
       for (int from = span.from(); from < span.to(); ) {
-        Partition partition = files.get(from).getPartition();
-        int to = Search.findNext(from + 1, span.to(), i -> !files.get(i).isInPartition(partition));
-        if (predicate.mayMatch(files.get(from))) {
+        Partition partition = files.getFile(from).getPartition();
+        int to =
+            Search.findNext(from + 1, span.to(), i -> !files.getFile(i).isInPartition(partition));
+        if (predicate.mayMatch(files.getFile(from))) {
           slices.addFiles(from, to);
         }
         from = to;
@@ -155,7 +158,7 @@ final class FileSelector {
             for (int index = candidates.nextSetBit(span.from());
                 index >= 0 && index < span.to();
                 index = candidates.nextSetBit(index + 1)) {
-              if (predicate.mayMatch(files.get(index))) {
+              if (predicate.mayMatch(files.getFile(index))) {
                 slices.addFiles(index, index + 1);
               }
             }

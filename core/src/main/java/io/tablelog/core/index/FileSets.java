@@ -35,7 +35,7 @@ public final class FileSets {
   }
 
   /** Returns an inline set if {@code files} take at most 128 KiB, and otherwise stages them. */
-  public static CompletableFuture<FileSet> stage(List<DataFile> files, PartWriter writer) {
+  public static CompletableFuture<FileSet> stageFiles(List<DataFile> files, PartWriter writer) {
     PartStore store = writer.getStore();
     int partByteCount = store.getCache().getPartByteCount();
     return Work.runTask(
@@ -57,7 +57,7 @@ public final class FileSets {
    * Returns the files of a verified set: all inline files, and those of the parts that {@code
    * partFilter} accepts.
    */
-  public static CompletableFuture<List<FileList>> load(
+  public static CompletableFuture<List<FileList>> loadFiles(
       FileSet set, PartStore store, Predicate<PartReference> partFilter) {
     if (set.getPartsCount() == 0) {
       return CompletableFuture.completedFuture(
@@ -86,7 +86,7 @@ public final class FileSets {
             return checkFiles(set, files.isEmpty() ? List.of() : List.of(files));
           });
     }
-    return Futures.call(
+    return Futures.callOperation(
         () -> {
           checkArgument(set.getInlineFiles().isEmpty(), "File set is both inline and staged");
           return Futures.mapConcurrently(
@@ -107,7 +107,7 @@ public final class FileSets {
   public static boolean mayContainPartitions(PartReference part, Partition first, Partition last) {
     return new StoredPart(part, false)
         .getRange()
-        .overlaps(PartitionRanges.coverPartitions(first, last));
+        .overlapsRange(PartitionRanges.coverPartitions(first, last));
   }
 
   private static CompletableFuture<FilePart> loadVerifiedPart(
@@ -123,7 +123,8 @@ public final class FileSets {
   }
 
   private static FilePart checkPart(PartReference reference, FilePart part) {
-    checkArgument(part.removed().size() == 0, "Staged part %s has removals", reference.getKey());
+    checkArgument(
+        part.removed().getFileCount() == 0, "Staged part %s has removals", reference.getKey());
     part.added().getBlocks().forEach(FileList::checkEncoding);
     checkArgument(
         PartCodec.summarizePart(part, 0).equals(reference.getFiles()),

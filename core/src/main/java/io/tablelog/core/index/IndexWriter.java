@@ -46,7 +46,7 @@ final class IndexWriter {
         Source.sumByteCounts(sources.listStoredParts())
             + Source.sumByteCounts(sources.tail().getSegments());
     int tier = MergePlanner.computeTier(byteCount, store);
-    return Futures.loop(() -> rewriteNextPage(tier)).thenApply(unused -> buildManifest(0));
+    return Futures.repeatStep(() -> rewriteNextPage(tier)).thenApply(unused -> buildManifest(0));
   }
 
   private CompletableFuture<Void> runJobs(List<MergeJob> jobs, int concurrency) {

@@ -24,20 +24,20 @@ record KeyRange(byte[] start, byte[] end) {
     return !isBefore(start, end);
   }
 
-  boolean overlaps(KeyRange other) {
+  boolean overlapsRange(KeyRange other) {
     return isBefore(start, other.end) && isBefore(other.start, end);
   }
 
-  boolean contains(KeyRange other) {
+  boolean containsRange(KeyRange other) {
     return !isBefore(other.start, start) && !isBefore(end, other.end);
   }
 
   /** Returns the keys below this range and those above it. */
-  List<KeyRange> complement() {
+  List<KeyRange> getComplement() {
     return List.of(new KeyRange(ALL.start, start), new KeyRange(end, ALL.end));
   }
 
-  KeyRange intersect(KeyRange other) {
+  KeyRange intersectRange(KeyRange other) {
     return new KeyRange(
         isBefore(start, other.start) ? other.start : start,
         isBefore(end, other.end) ? end : other.end);

@@ -24,7 +24,7 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
 
   CompletableFuture<List<PartReference>> writeOutput(PartWriter writer) {
     PartStore store = writer.getStore();
-    return Futures.collect(inputs.stream().map(input -> input.loadFiles(store)).toList())
+    return Futures.collectResults(inputs.stream().map(input -> input.loadFiles(store)).toList())
         .thenCompose(parts -> Work.computeValue(store, true, () -> mergeParts(parts, store)))
         .thenCompose(
             run ->

@@ -128,10 +128,10 @@ final class MergePlanner {
       credit -= byteCount;
       addJob(inputs, range, inputs.stream().mapToInt(StoredPart::getTier).max().orElseThrow());
       // Remainders keep their tiers, so that a dense tier does not receive wide, sparse parts.
-      groupByTier(inputs.stream().filter(part -> !range.contains(part.getRange())).toList())
+      groupByTier(inputs.stream().filter(part -> !range.containsRange(part.getRange())).toList())
           .forEach(
               (tier, crossing) ->
-                  remainderJobs.add(new MergeJob(crossing, range.complement(), tier, false)));
+                  remainderJobs.add(new MergeJob(crossing, range.getComplement(), tier, false)));
     }
     return true;
   }
@@ -164,7 +164,7 @@ final class MergePlanner {
    */
   private boolean promoteRange(PartSet tier, KeyRange range) {
     List<StoredPart> parts = tier.findOverlapping(List.of(range));
-    if (parts.stream().noneMatch(part -> range.contains(part.getRange()))) {
+    if (parts.stream().noneMatch(part -> range.containsRange(part.getRange()))) {
       return true;
     }
     if (credit < Math.min(sumByteCounts(parts), maxJobByteCount / 2)) {
@@ -197,8 +197,8 @@ final class MergePlanner {
     }
     // Each remainder stays a separate part, so a later checkpoint resumes at the same depth.
     for (StoredPart part : inputs) {
-      for (KeyRange outside : merged.complement()) {
-        if (part.getRange().overlaps(outside)) {
+      for (KeyRange outside : merged.getComplement()) {
+        if (part.getRange().overlapsRange(outside)) {
           remainderJobs.add(new MergeJob(List.of(part), List.of(outside), part.getTier(), true));
         }
       }

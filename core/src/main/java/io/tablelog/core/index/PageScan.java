@@ -74,7 +74,7 @@ final class PageScan {
         .thenCompose(
             continues ->
                 continues
-                    ? Futures.loop(() -> Work.runTask(store, isLong, this::readWindow))
+                    ? Futures.repeatStep(() -> Work.runTask(store, isLong, this::readWindow))
                     : CompletableFuture.completedFuture(null));
   }
 
@@ -99,7 +99,7 @@ final class PageScan {
     openParts.removeIf(part -> !KeyRange.isBefore(end, part.getRange().end()));
     position = end;
     windowPartCount = Math.min(2 * windowPartCount, MAX_WINDOW_PART_COUNT);
-    return Futures.collect(selections).thenCompose(this::mergeSelections);
+    return Futures.collectResults(selections).thenCompose(this::mergeSelections);
   }
 
   private int countWindowParts() {
@@ -175,8 +175,8 @@ final class PageScan {
   private static List<KeyRange> clipRanges(List<KeyRange> ranges, KeyRange window) {
     List<KeyRange> clipped = new ArrayList<>(1);
     for (KeyRange range : ranges) {
-      if (range.overlaps(window)) {
-        clipped.add(range.intersect(window));
+      if (range.overlapsRange(window)) {
+        clipped.add(range.intersectRange(window));
       }
     }
     return clipped;

@@ -61,7 +61,7 @@ final class PartBuilder {
   private List<FilePart> buildParts() {
     FilePart last = finishPart();
     if (!parts.isEmpty() && last.getEncodedByteCount() < partByteCount / 2) {
-      last = parts.remove(parts.size() - 1).concat(last);
+      last = parts.remove(parts.size() - 1).concatFiles(last);
     }
     if (last.getEncodedByteCount() > 0) {
       parts.add(last);

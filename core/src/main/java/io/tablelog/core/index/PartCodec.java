@@ -46,7 +46,7 @@ final class PartCodec {
   }
 
   static CompletableFuture<FilePart> loadPart(PartReference reference, PartStore store) {
-    return store.load(reference, FILES, PartCodec::decodePart);
+    return store.loadPart(reference, FILES, PartCodec::decodePart);
   }
 
   /** Encodes {@code parts} on the background executor, then stores and caches them. */
@@ -63,16 +63,16 @@ final class PartCodec {
     FileSummary statistics = new FileSummary();
     List<DataFile> extremes = new ArrayList<>();
     for (SortedFiles files : List.of(part.added(), part.removed())) {
-      files.getBlocks().forEach(block -> block.forEach(statistics::add));
-      if (files.size() > 0) {
-        extremes.add(files.get(0));
-        extremes.add(files.get(files.size() - 1));
+      files.getBlocks().forEach(block -> block.forEach(statistics::addFile));
+      if (files.getFileCount() > 0) {
+        extremes.add(files.getFile(0));
+        extremes.add(files.getFile(files.getFileCount() - 1));
       }
     }
     return FilePartSummary.newBuilder()
         .setFirstKey(ByteString.copyFrom(Collections.min(extremes).getSortKey()))
         .setLastKey(ByteString.copyFrom(Collections.max(extremes).getSortKey()))
-        .setStatistics(ByteString.copyFrom(statistics.build().toBytes()))
+        .setStatistics(ByteString.copyFrom(statistics.buildSummary().toBytes()))
         .setAddedByteCount(part.added().getEncodedByteCount())
         .setRemovedByteCount(part.removed().getEncodedByteCount())
         .setDigest(part.added().computeDigest() - part.removed().computeDigest())
@@ -84,7 +84,7 @@ final class PartCodec {
       FilePart part, int tier, PartWriter writer) {
     FilePartSummary summary = summarizePart(part, tier);
     return writer
-        .write(encodePart(part))
+        .writePart(encodePart(part))
         .thenApply(
             reference -> {
               writer.getStore().putCached(reference, FILES, part);

@@ -50,7 +50,7 @@ final class PartSet {
       // Building the runs costs many linear searches, and a new process often plans only once.
       wasSearched = true;
       for (StoredPart part : parts) {
-        if (part.getRange().overlaps(ranges.get(0))) {
+        if (part.getRange().overlapsRange(ranges.get(0))) {
           found.add(part);
         }
       }
@@ -64,7 +64,7 @@ final class PartSet {
                 next,
                 run.size(),
                 index -> KeyRange.isBefore(range.start(), run.get(index).getRange().end()));
-        while (next < run.size() && run.get(next).getRange().overlaps(range)) {
+        while (next < run.size() && run.get(next).getRange().overlapsRange(range)) {
           found.add(run.get(next++));
         }
       }
@@ -80,7 +80,7 @@ final class PartSet {
     List<KeyRange> ranges = new ArrayList<>();
     List<StoredPart> open = new ArrayList<>();
     for (StoredPart part : limitDepth(getDepth())) {
-      open.removeIf(earlier -> !earlier.getRange().overlaps(part.getRange()));
+      open.removeIf(earlier -> !earlier.getRange().overlapsRange(part.getRange()));
       open.add(part);
       if (open.size() < minDepth) {
         continue;
@@ -90,7 +90,7 @@ final class PartSet {
       byte[] start = part.getRange().start();
       KeyRange previous = ranges.isEmpty() ? null : ranges.get(ranges.size() - 1);
       if (previous != null
-          && open.stream().anyMatch(other -> other.getRange().overlaps(previous))) {
+          && open.stream().anyMatch(other -> other.getRange().overlapsRange(previous))) {
         start = ranges.remove(ranges.size() - 1).start();
       }
       ranges.add(new KeyRange(start, open.get(minDepth - 1).getRange().end()));
@@ -121,7 +121,7 @@ final class PartSet {
 
   private static List<StoredPart> findRun(List<List<StoredPart>> runs, StoredPart next) {
     for (List<StoredPart> run : runs) {
-      if (!run.get(run.size() - 1).getRange().overlaps(next.getRange())) {
+      if (!run.get(run.size() - 1).getRange().overlapsRange(next.getRange())) {
         return run;
       }
     }

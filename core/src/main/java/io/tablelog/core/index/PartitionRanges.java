@@ -27,7 +27,7 @@ final class PartitionRanges {
       for (Partition prefix : prefixes) {
         for (ValueRange range : valueRanges) {
           if (range.isPoint()) {
-            longerPrefixes.add(prefix.append(fieldId, range.lower()));
+            longerPrefixes.add(prefix.appendValue(fieldId, range.lower()));
           } else {
             ranges.add(coverValues(prefix, fieldId, range));
           }
@@ -48,8 +48,8 @@ final class PartitionRanges {
     Value lower = range.lower();
     Value upper = range.upper();
     return coverPartitions(
-        lower == null ? prefix : prefix.append(fieldId, lower),
-        upper == null ? prefix : prefix.append(fieldId, upper));
+        lower == null ? prefix : prefix.appendValue(fieldId, lower),
+        upper == null ? prefix : prefix.appendValue(fieldId, upper));
   }
 
   private static List<KeyRange> coalesceRanges(List<KeyRange> ranges) {
@@ -58,7 +58,7 @@ final class PartitionRanges {
     List<KeyRange> disjoint = new ArrayList<>();
     for (KeyRange range : ranges) {
       int last = disjoint.size() - 1;
-      if (last < 0 || !disjoint.get(last).overlaps(range)) {
+      if (last < 0 || !disjoint.get(last).overlapsRange(range)) {
         disjoint.add(range);
       } else if (KeyRange.isBefore(disjoint.get(last).end(), range.end())) {
         disjoint.set(last, new KeyRange(disjoint.get(last).start(), range.end()));

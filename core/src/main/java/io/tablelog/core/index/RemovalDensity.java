@@ -75,7 +75,7 @@ final class RemovalDensity {
       int first =
           Search.findFirst(
               0, windows.size(), i -> KeyRange.isBefore(range.start(), windows.get(i).end()));
-      int end = Search.findNext(first, windows.size(), i -> !windows.get(i).overlaps(range));
+      int end = Search.findNext(first, windows.size(), i -> !windows.get(i).overlapsRange(range));
       for (int window = first; window < end; window++) {
         removedByteCounts[window] += (double) part.getRemovedByteCount() / (end - first);
         byteCounts[window] += (double) part.getByteCount() / (end - first);

@@ -34,7 +34,7 @@ final class SortedFiles {
     return blocks;
   }
 
-  int size() {
+  int getFileCount() {
     return startIndexes[blocks.size()];
   }
 
@@ -44,7 +44,7 @@ final class SortedFiles {
 
   long getMemoryByteCount() {
     return byteCount
-        + (long) Integer.BYTES * size()
+        + (long) Integer.BYTES * getFileCount()
         + (long) BLOCK_OVERHEAD_BYTE_COUNT * blocks.size();
   }
 
@@ -52,7 +52,7 @@ final class SortedFiles {
     return blocks.stream().mapToLong(FileList::getDigest).sum();
   }
 
-  DataFile get(int index) {
+  DataFile getFile(int index) {
     int block = findBlock(index);
     return blocks.get(block).get(index - startIndexes[block]);
   }
@@ -91,7 +91,7 @@ final class SortedFiles {
   }
 
   /** Returns these files followed by {@code later}, none of which is lower. */
-  SortedFiles concat(SortedFiles later) {
+  SortedFiles concatFiles(SortedFiles later) {
     List<FileList> all = new ArrayList<>(blocks);
     all.addAll(later.blocks);
     return new SortedFiles(all);

@@ -76,6 +76,6 @@ final class StoredPart implements Source {
   @Override
   public CompletableFuture<FilePart> loadFiles(PartStore store) {
     CompletableFuture<FilePart> files = PartCodec.loadPart(reference, store);
-    return isNegated ? files.thenApply(FilePart::negate) : files;
+    return isNegated ? files.thenApply(FilePart::negateFiles) : files;
   }
 }

@@ -35,7 +35,7 @@ final class Tail {
     return stagedParts;
   }
 
-  Tail append(long version, FileSet added, FileSet removed) {
+  Tail appendChange(long version, FileSet added, FileSet removed) {
     Change change = new Change(version, added.getInlineFiles(), removed.getInlineFiles());
     List<TailSegment> nextSegments = change.getByteCount() == 0 ? segments : appendChange(change);
     if (added.getPartsCount() + removed.getPartsCount() == 0) {

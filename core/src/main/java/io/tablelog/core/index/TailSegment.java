@@ -77,6 +77,6 @@ final class TailSegment implements Source {
     List<FileMerger.Input> inputs =
         List.of(PartBuilder.sortFiles(added, false), PartBuilder.sortFiles(removed, true));
     return PartBuilder.mergeInputs(inputs, store.getCache().getPartByteCount()).stream()
-        .reduce(FilePart.EMPTY, FilePart::concat);
+        .reduce(FilePart.EMPTY, FilePart::concatFiles);
   }
 }

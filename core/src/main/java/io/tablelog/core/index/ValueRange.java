@@ -65,10 +65,12 @@ record ValueRange(@Nullable Value lower, @Nullable Value upper) {
     List<ValueRange> shorter = left.size() <= right.size() ? left : right;
     List<ValueRange> longer = left.size() <= right.size() ? right : left;
     // Either list alone is a necessary condition, which avoids a quadratic product.
-    return shorter.size() == 1 ? longer.stream().map(shorter.get(0)::intersect).toList() : shorter;
+    return shorter.size() == 1
+        ? longer.stream().map(shorter.get(0)::intersectRange).toList()
+        : shorter;
   }
 
-  private ValueRange intersect(ValueRange other) {
+  private ValueRange intersectRange(ValueRange other) {
     return new ValueRange(
         lower == null || (other.lower != null && other.lower.compareTo(lower) > 0)
             ? other.lower

@@ -15,7 +15,7 @@ final class Work {
   /** Starts {@code task} on the background executor if {@code isLong}, and otherwise now. */
   static <T> CompletableFuture<T> runTask(
       PartStore store, boolean isLong, Supplier<CompletableFuture<T>> task) {
-    return isLong ? runInBackground(store, task) : Futures.call(task);
+    return isLong ? runInBackground(store, task) : Futures.callOperation(task);
   }
 
   /** Like {@link #runTask}, for a synchronous computation. */

@@ -79,7 +79,7 @@ public final class HeldLease {
   }
 
   /** Renews the lease now, with the declaration or reservation in {@code renewal}. */
-  public CompletableFuture<Void> renew(RenewLease.Builder renewal) {
+  public CompletableFuture<Void> renewLease(RenewLease.Builder renewal) {
     long sentNanos = scheduler.getNanoTime();
     return target
         .renewLease(renewal.setLeaseId(getId()).build())
@@ -87,7 +87,7 @@ public final class HeldLease {
             (unused, failure) -> {
               if (failure == null) {
                 recordRenewal(sentNanos);
-              } else if (Futures.unwrap(failure) instanceof RefusalException) {
+              } else if (Futures.unwrapFailure(failure) instanceof RefusalException) {
                 recordClosure();
               }
             });
@@ -114,11 +114,11 @@ public final class HeldLease {
         return completedFuture(null);
       }
     }
-    return end();
+    return endLease();
   }
 
   /** Ends the lease whatever its users. The future never fails. */
-  public CompletableFuture<Void> end() {
+  public CompletableFuture<Void> endLease() {
     if (kind == Kind.DURABLE) {
       recordClosure();
     } else if (markEnded()) {
@@ -150,7 +150,7 @@ public final class HeldLease {
   }
 
   /** Takes no more users, and closes after the last. */
-  void retire() {
+  void retireLease() {
     synchronized (this) {
       retired = true;
       userCount++;
@@ -168,10 +168,10 @@ public final class HeldLease {
 
   private synchronized void scheduleCheck(Duration delay) {
     if (nextCheck != null) {
-      nextCheck.cancel();
+      nextCheck.cancelTask();
     }
     if (!ended) {
-      nextCheck = scheduler.schedule(delay, this::checkAge);
+      nextCheck = scheduler.scheduleTask(delay, this::checkAge);
     }
   }
 
@@ -185,10 +185,11 @@ public final class HeldLease {
       isIdle = userCount == 0 && isOlderThan(USABLE_FRACTION);
     }
     if (isIdle) {
-      retire();
+      retireLease();
     } else if (startsRenewal) {
       var unused =
-          renew(RenewLease.newBuilder()).whenComplete((renewed, failure) -> finishRenewal(failure));
+          renewLease(RenewLease.newBuilder())
+              .whenComplete((renewed, failure) -> finishRenewal(failure));
     }
   }
 
@@ -211,7 +212,7 @@ public final class HeldLease {
     }
     ended = true;
     if (nextCheck != null) {
-      nextCheck.cancel();
+      nextCheck.cancelTask();
     }
     return true;
   }

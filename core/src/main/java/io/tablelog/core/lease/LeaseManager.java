@@ -52,7 +52,7 @@ public final class LeaseManager {
       closed = true;
       remaining = List.copyOf(heldLeases);
     }
-    return Futures.collect(remaining.stream().map(HeldLease::end).toList())
+    return Futures.collectResults(remaining.stream().map(HeldLease::endLease).toList())
         .thenAccept(unused -> {});
   }
 
@@ -64,7 +64,7 @@ public final class LeaseManager {
     }
     var unused = lease.getEndFuture().thenRun(() -> unregisterLease(lease));
     if (wasClosed) {
-      var unusedEnd = lease.end();
+      var unusedEnd = lease.endLease();
     }
     lease.scheduleCheck();
     return lease;

@@ -30,7 +30,7 @@ public record LeaseTarget(
   public CompletableFuture<Void> closeLease(long leaseId) {
     LogRecord.Builder record =
         LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(leaseId));
-    return Futures.recover(
+    return Futures.recoverFailure(
         commitRecord(record).thenAccept(unused -> {}),
         RefusalException.class,
         alreadyClosed -> completedFuture(null));
@@ -38,7 +38,7 @@ public record LeaseTarget(
 
   CompletableFuture<Accepted> commitRecord(LogRecord.Builder record) {
     return service
-        .commit(CommitRequest.newBuilder().setTable(table).setRecord(record).build())
+        .submitCommit(CommitRequest.newBuilder().setTable(table).setRecord(record).build())
         .thenApply(RefusalException::requireAccepted);
   }
 }

@@ -56,7 +56,7 @@ public final class RotatingLease {
                 lease -> lease.tryAddUser() ? completedFuture(lease) : acquireLease());
     if (startsOpening) {
       var unused =
-          Futures.call(() -> manager.openLease(target, HeldLease.Kind.SHARED, timeout))
+          Futures.callOperation(() -> manager.openLease(target, HeldLease.Kind.SHARED, timeout))
               .whenComplete((lease, failure) -> finishOpening(successor, lease, failure));
     }
     return result;
@@ -88,7 +88,7 @@ public final class RotatingLease {
     successor.complete(lease);
     var unused = lease.removeUser();
     if (predecessor != null) {
-      predecessor.retire();
+      predecessor.retireLease();
     }
   }
 }

@@ -24,11 +24,11 @@ public final class LogCache {
             .build();
   }
 
-  @Nullable LogFile find(String table, long sequence) {
+  @Nullable LogFile findFile(String table, long sequence) {
     return files.getIfPresent(new Key(table, sequence));
   }
 
-  void add(String table, LogFile file) {
+  void addFile(String table, LogFile file) {
     files.put(new Key(table, file.getSequence()), file);
   }
 

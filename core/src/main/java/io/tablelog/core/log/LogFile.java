@@ -32,7 +32,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
   }
 
   /** Returns the stored form of {@code body}. */
-  public static byte[] encode(LogObject body) {
+  public static byte[] encodeBody(LogObject body) {
     byte[] bytes = new byte[BODY_OFFSET + body.getSerializedSize()];
     try {
       body.writeTo(CodedOutputStream.newInstance(bytes, BODY_OFFSET, body.getSerializedSize()));
@@ -43,8 +43,8 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     return bytes;
   }
 
-  /** Pairs {@code body} with the {@code bytes} that {@link #encode} made of it. */
-  static LogFile describe(LogObject body, byte[] bytes) {
+  /** Pairs {@code body} with the {@code bytes} that {@link #encodeBody} made of it. */
+  static LogFile describeBody(LogObject body, byte[] bytes) {
     return new LogFile(body, ByteBuffer.wrap(bytes).getLong(CHECKSUM_OFFSET), bytes.length);
   }
 
@@ -53,7 +53,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
    *
    * @throws CorruptLogException if it is damaged, or needs a format or feature that is unknown
    */
-  public static LogFile decode(long sequence, byte[] bytes) {
+  public static LogFile decodeBytes(long sequence, byte[] bytes) {
     ByteBuffer header = ByteBuffer.wrap(bytes);
     if (bytes.length < BODY_OFFSET || header.getInt() != MAGIC) {
       throw new CorruptLogException(sequence, "has no valid header");
@@ -81,7 +81,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     if (body.getSequence() != sequence) {
       throw new CorruptLogException(sequence, "holds sequence=" + body.getSequence());
     }
-    return describe(body, bytes);
+    return describeBody(body, bytes);
   }
 
   public long getSequence() {

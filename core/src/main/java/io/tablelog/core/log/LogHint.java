@@ -16,9 +16,9 @@ public final class LogHint {
   private LogHint() {}
 
   /** Returns the hinted sequence, or 0 if the hint is missing or malformed. */
-  public static CompletableFuture<Long> read(ObjectStore store) {
+  public static CompletableFuture<Long> readHint(ObjectStore store) {
     return store
-        .get(KEY)
+        .getObject(KEY)
         .thenApply(
             stored ->
                 stored
@@ -27,7 +27,7 @@ public final class LogHint {
                     .orElse(0L));
   }
 
-  public static CompletableFuture<Void> write(ObjectStore store, long sequence) {
-    return store.put(KEY, Long.toString(sequence).getBytes(US_ASCII));
+  public static CompletableFuture<Void> writeHint(ObjectStore store, long sequence) {
+    return store.putObject(KEY, Long.toString(sequence).getBytes(US_ASCII));
   }
 }

@@ -30,23 +30,24 @@ public final class LogReader {
 
   /** Returns the object if it is in memory. */
   public @Nullable LogFile findCached(long sequence) {
-    return cache.find(table, sequence);
+    return cache.findFile(table, sequence);
   }
 
   /** Returns the object, or empty if it did not exist at some moment during this call. */
-  public CompletableFuture<Optional<LogFile>> find(long sequence) {
+  public CompletableFuture<Optional<LogFile>> findFile(long sequence) {
     LogFile cached = findCached(sequence);
     if (cached != null) {
       return completedFuture(Optional.of(cached));
     }
     return store
-        .get(LogFile.getKey(sequence))
+        .getObject(LogFile.getKey(sequence))
         .thenApply(
-            stored -> stored.map(object -> addToCache(LogFile.decode(sequence, object.bytes()))));
+            stored ->
+                stored.map(object -> addToCache(LogFile.decodeBytes(sequence, object.bytes()))));
   }
 
   /** Returns an object that is known to exist. Concurrent calls share one request. */
-  public CompletableFuture<LogFile> read(long sequence) {
+  public CompletableFuture<LogFile> readFile(long sequence) {
     LogFile cached = findCached(sequence);
     if (cached != null) {
       return completedFuture(cached);
@@ -56,23 +57,23 @@ public final class LogReader {
     if (running != null) {
       return running;
     }
-    Futures.observe(
-        fetch(sequence).whenComplete((file, failure) -> runningReads.remove(sequence)),
+    Futures.observeOutcome(
+        fetchFile(sequence).whenComplete((file, failure) -> runningReads.remove(sequence)),
         created::complete,
         created::completeExceptionally);
     return created;
   }
 
   /** Starts to read the first objects of a range that {@link #visitRange} will need. */
-  public void prefetch(long firstSequence, long lastSequence) {
+  public void prefetchFiles(long firstSequence, long lastSequence) {
     long endSequence = Math.min(lastSequence + 1, firstSequence + READ_AHEAD_COUNT);
     for (long sequence = firstSequence; sequence < endSequence; sequence++) {
-      var unused = read(sequence);
+      var unused = readFile(sequence);
     }
   }
 
-  private CompletableFuture<LogFile> fetch(long sequence) {
-    return find(sequence)
+  private CompletableFuture<LogFile> fetchFile(long sequence) {
+    return findFile(sequence)
         .thenApply(
             file ->
                 file.orElseThrow(
@@ -91,17 +92,17 @@ public final class LogReader {
       Function<LogFile, CompletableFuture<Boolean>> visitor) {
     Queue<CompletableFuture<LogFile>> window = new ArrayDeque<>();
     long[] nextSequence = {firstSequence};
-    return Futures.loop(
+    return Futures.repeatStep(
         () -> {
           while (window.size() < READ_AHEAD_COUNT && nextSequence[0] <= lastSequence) {
-            window.add(read(nextSequence[0]++));
+            window.add(readFile(nextSequence[0]++));
           }
           return window.isEmpty() ? completedFuture(false) : window.remove().thenCompose(visitor);
         });
   }
 
   LogFile addToCache(LogFile file) {
-    cache.add(table, file);
+    cache.addFile(table, file);
     return file;
   }
 }

@@ -69,10 +69,10 @@ public final class LogSearch {
         below = satisfying - step;
       }
     }
-    return search(
+    return searchRange(
         below,
         satisfying,
-        sequence -> log.read(sequence).thenApply(file -> condition.test(file.body())));
+        sequence -> log.readFile(sequence).thenApply(file -> condition.test(file.body())));
   }
 
   private static CompletableFuture<Long> findDistantHead(LogReader log, long knownSequence) {
@@ -84,13 +84,13 @@ public final class LogSearch {
               long present = index == 0 ? knownSequence : probes.get(index - 1);
               return index == probes.size()
                   ? findDistantHead(log, present)
-                  : search(present, probes.get(index), sequence -> isAbsent(log, sequence))
+                  : searchRange(present, probes.get(index), sequence -> isAbsent(log, sequence))
                       .thenApply(absent -> absent - 1);
             });
   }
 
   /** Returns the first sequence in (below, satisfying] for which {@code condition} holds. */
-  private static CompletableFuture<Long> search(
+  private static CompletableFuture<Long> searchRange(
       long below, long satisfying, LongFunction<CompletableFuture<Boolean>> condition) {
     if (satisfying - below <= 1) {
       return completedFuture(satisfying);
@@ -103,7 +103,7 @@ public final class LogSearch {
     return findFirstIndex(probes, condition)
         .thenCompose(
             index ->
-                search(
+                searchRange(
                     index == 0 ? below : probes.get(index - 1),
                     index == probes.size() ? satisfying : probes.get(index),
                     condition));
@@ -114,12 +114,12 @@ public final class LogSearch {
       List<Long> sequences, LongFunction<CompletableFuture<Boolean>> condition) {
     List<CompletableFuture<Boolean>> results = sequences.stream().map(condition::apply).toList();
     int[] index = {0};
-    return Futures.loop(
+    return Futures.repeatStep(
             () -> results.get(index[0]).thenApply(holds -> !holds && ++index[0] < results.size()))
         .thenApply(unused -> index[0]);
   }
 
   private static CompletableFuture<Boolean> isAbsent(LogReader log, long sequence) {
-    return log.find(sequence).thenApply(Optional::isEmpty);
+    return log.findFile(sequence).thenApply(Optional::isEmpty);
   }
 }

@@ -19,24 +19,26 @@ public final class LogWriter {
     this.probe = probe;
   }
 
-  /** Checks the store ahead of {@link #create}, so that the check overlaps other requests. */
+  /**
+   * Checks the store ahead of {@link #createLogFile}, so that the check overlaps other requests.
+   */
   public CompletableFuture<Void> verifyStore() {
-    return probe.verify(store);
+    return probe.verifyStore(store);
   }
 
   /**
    * Tries to create {@code body}, and returns the object that holds its sequence. The caller won if
    * the attempt ids are equal. After a failure, {@code body} may still be created at any time.
    */
-  public CompletableFuture<LogFile> create(LogObject body) {
-    byte[] bytes = LogFile.encode(body);
+  public CompletableFuture<LogFile> createLogFile(LogObject body) {
+    byte[] bytes = LogFile.encodeBody(body);
     return verifyStore()
         .thenCompose(unused -> store.createIfAbsent(LogFile.getKey(body.getSequence()), bytes))
         .thenCompose(
             result ->
                 result == CreateResult.CREATED
-                    ? completedFuture(log.addToCache(LogFile.describe(body, bytes)))
+                    ? completedFuture(log.addToCache(LogFile.describeBody(body, bytes)))
                     // The existing object may be an earlier copy of this request.
-                    : log.read(body.getSequence()));
+                    : log.readFile(body.getSequence()));
   }
 }

@@ -15,19 +15,21 @@ public final class StoreProbe {
   private @Nullable CompletableFuture<Void> verification;
 
   /** Fails if the store lets a second create of one key succeed. */
-  public synchronized CompletableFuture<Void> verify(ObjectStore tableStore) {
+  public synchronized CompletableFuture<Void> verifyStore(ObjectStore tableStore) {
     if (verification == null || verification.isCompletedExceptionally()) {
       verification =
-          create(tableStore)
+          createProbeObject(tableStore)
               .thenCompose(
                   first ->
-                      first == CreateResult.CREATED ? create(tableStore) : completedFuture(first))
+                      first == CreateResult.CREATED
+                          ? createProbeObject(tableStore)
+                          : completedFuture(first))
               .thenAccept(result -> requireRejection(tableStore, result));
     }
     return verification;
   }
 
-  private static CompletableFuture<CreateResult> create(ObjectStore store) {
+  private static CompletableFuture<CreateResult> createProbeObject(ObjectStore store) {
     return store.createIfAbsent(KEY, new byte[0]);
   }
 

@@ -28,7 +28,7 @@ final class LoadLimiter {
     Waiter waiter = new Waiter(Math.min(byteCount, maxByteCount), new CompletableFuture<>());
     CompletableFuture<T> result =
         acquirePermit(waiter)
-            ? Futures.call(load)
+            ? Futures.callOperation(load)
             : waiter.permit().thenComposeAsync(unused -> load.get(), executor);
     return result.whenComplete(
         (value, failure) ->

@@ -83,11 +83,11 @@ public final class PartCache {
     return values.asMap().values().stream().mapToLong(PartCache::computeWeight).sum();
   }
 
-  @Nullable Cacheable find(Key key) {
+  @Nullable Cacheable findValue(Key key) {
     return values.getIfPresent(key);
   }
 
-  void put(Key key, Cacheable value) {
+  void putValue(Key key, Cacheable value) {
     values.put(key, value);
   }
 
@@ -96,18 +96,18 @@ public final class PartCache {
   }
 
   /** Returns the cached value, or the result of a load in progress, or that of {@code loader}. */
-  CompletableFuture<Cacheable> load(Key key, Supplier<CompletableFuture<Cacheable>> loader) {
+  CompletableFuture<Cacheable> loadValue(Key key, Supplier<CompletableFuture<Cacheable>> loader) {
     CompletableFuture<Cacheable> result = new CompletableFuture<>();
     CompletableFuture<Cacheable> pending = pendingLoads.putIfAbsent(key, result);
     if (pending != null) {
       return pending;
     }
-    Cacheable cached = find(key);
+    Cacheable cached = findValue(key);
     var unused =
-        (cached == null ? Futures.call(loader) : CompletableFuture.completedFuture(cached))
+        (cached == null ? Futures.callOperation(loader) : CompletableFuture.completedFuture(cached))
             .thenApply(
                 value -> {
-                  put(key, value);
+                  putValue(key, value);
                   return value;
                 })
             .whenComplete(

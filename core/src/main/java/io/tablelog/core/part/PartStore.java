@@ -55,8 +55,8 @@ public final class PartStore {
   }
 
   /** Reads a part from storage, bypassing the cache. */
-  public CompletableFuture<byte[]> read(PartReference part) {
-    CompletableFuture<byte[]> response = download(part);
+  public CompletableFuture<byte[]> readPart(PartReference part) {
+    CompletableFuture<byte[]> response = downloadPart(part);
     return part.getByteCount() <= MAX_INLINE_CHECKSUM_BYTE_COUNT
         ? response.thenApply(bytes -> verifyPart(part, bytes))
         : response.thenApplyAsync(
@@ -67,7 +67,7 @@ public final class PartStore {
    * Reads exactly {@code length} bytes of a part, bypassing the cache. The caller verifies them.
    */
   public CompletableFuture<byte[]> readRange(String key, long offset, int length) {
-    return Futures.recover(
+    return Futures.recoverFailure(
             objectStore.getRange(key, offset, length),
             ObjectNotFoundException.class,
             failure -> {
@@ -87,9 +87,9 @@ public final class PartStore {
    *
    * @param decoder throws {@link IllegalArgumentException} for malformed bytes
    */
-  public <T extends Cacheable> CompletableFuture<T> load(
+  public <T extends Cacheable> CompletableFuture<T> loadPart(
       PartReference part, Variant<T> variant, Function<byte[], T> decoder) {
-    return derive(
+    return deriveValue(
         part,
         variant,
         () ->
@@ -97,32 +97,32 @@ public final class PartStore {
                 Math.max(part.getByteCount(), 0),
                 scheduler,
                 () ->
-                    download(part)
+                    downloadPart(part)
                         .thenApplyAsync(
                             bytes -> decodePart(part, verifyPart(part, bytes), decoder),
                             scheduler.getBackgroundExecutor())));
   }
 
   /** Returns a cached value, or caches the result of {@code loader}, which callers share. */
-  public <T extends Cacheable> CompletableFuture<T> derive(
+  public <T extends Cacheable> CompletableFuture<T> deriveValue(
       PartReference part, Variant<T> variant, Supplier<CompletableFuture<T>> loader) {
     T cached = findCached(part, variant);
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
     return cache
-        .load(createKey(part, variant), () -> loader.get().thenApply(Cacheable.class::cast))
+        .loadValue(createKey(part, variant), () -> loader.get().thenApply(Cacheable.class::cast))
         .thenApply(variant.type()::cast);
   }
 
   /** Returns a cached value, or null. */
   public <T extends Cacheable> @Nullable T findCached(PartReference part, Variant<T> variant) {
-    return variant.type().cast(cache.find(createKey(part, variant)));
+    return variant.type().cast(cache.findValue(createKey(part, variant)));
   }
 
   /** Caches a value of a part that this process has written. */
   public <T extends Cacheable> void putCached(PartReference part, Variant<T> variant, T value) {
-    cache.put(createKey(part, variant), value);
+    cache.putValue(createKey(part, variant), value);
   }
 
   /** Frees all cached values of {@code parts}, in time proportional to the cache's entry count. */
@@ -144,7 +144,7 @@ public final class PartStore {
   }
 
   /** A range request tells the store the size, so that it does not hedge a long transfer. */
-  private CompletableFuture<byte[]> download(PartReference part) {
+  private CompletableFuture<byte[]> downloadPart(PartReference part) {
     long byteCount = part.getByteCount();
     return byteCount > 0 && byteCount <= MAX_BYTE_COUNT
         ? readRange(part.getKey(), 0, (int) byteCount)

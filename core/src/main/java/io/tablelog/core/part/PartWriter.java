@@ -33,13 +33,13 @@ public final class PartWriter {
   }
 
   /** Writes {@code bytes} under a new key. The caller must not modify them afterwards. */
-  public CompletableFuture<PartReference> write(byte[] bytes) {
+  public CompletableFuture<PartReference> writePart(byte[] bytes) {
     PartReference part =
         PartReference.newBuilder()
             .setKey(getUpload().createMetadataKey(store.getScheduler().createUniqueId()))
             .setByteCount(bytes.length)
             .setChecksum(PartStore.computeChecksum(bytes, 0, bytes.length))
             .build();
-    return store.getObjectStore().put(part.getKey(), bytes).thenApply(unused -> part);
+    return store.getObjectStore().putObject(part.getKey(), bytes).thenApply(unused -> part);
   }
 }

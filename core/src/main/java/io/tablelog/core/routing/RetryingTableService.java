@@ -51,12 +51,12 @@ public final class RetryingTableService implements TableService {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
     AtomicReference<CommitResponse> last =
         new AtomicReference<>(CommitResponse.getDefaultInstance());
-    return Futures.loop(
+    return Futures.repeatStep(
             () ->
-                retry(request.getTable(), () -> delegate.commit(request))
+                retryCall(request.getTable(), () -> delegate.submitCommit(request))
                     .thenCompose(
                         response -> {
                           last.set(response);
@@ -68,7 +68,7 @@ public final class RetryingTableService implements TableService {
                                   Duration.ofMillis(response.getRetryAfterMs()),
                                   MAX_RESERVATION_POLL);
                           return scheduler
-                              .delay(delay.plus(scheduler.drawJitter(INITIAL_BACKOFF)))
+                              .completeAfter(delay.plus(scheduler.drawJitter(INITIAL_BACKOFF)))
                               .thenApply(unused -> true);
                         }))
         .thenApply(unused -> last.get());
@@ -76,24 +76,24 @@ public final class RetryingTableService implements TableService {
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return retry(request.getTable(), () -> delegate.checkConflicts(request));
+    return retryCall(request.getTable(), () -> delegate.checkConflicts(request));
   }
 
   @Override
-  public CompletableFuture<ReadResponse> read(ReadRequest request) {
-    return retry(request.getTable(), () -> delegate.read(request));
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+    return retryCall(request.getTable(), () -> delegate.readSnapshot(request));
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return retry(request.getTable(), () -> delegate.readChanges(request));
+    return retryCall(request.getTable(), () -> delegate.readChanges(request));
   }
 
-  private <R> CompletableFuture<R> retry(String table, Supplier<CompletableFuture<R>> attempt) {
+  private <R> CompletableFuture<R> retryCall(String table, Supplier<CompletableFuture<R>> attempt) {
     RetriedCall<R> call = new RetriedCall<>(attempt);
-    Scheduler.Cancellable deadline = scheduler.schedule(timeout, () -> call.expire(table));
-    call.send(INITIAL_BACKOFF);
-    return call.result.whenComplete((response, failure) -> deadline.cancel());
+    Scheduler.Cancellable deadline = scheduler.scheduleTask(timeout, () -> call.expireCall(table));
+    call.sendAttempt(INITIAL_BACKOFF);
+    return call.result.whenComplete((response, failure) -> deadline.cancelTask());
   }
 
   private final class RetriedCall<R> {
@@ -105,30 +105,30 @@ public final class RetryingTableService implements TableService {
       this.attempt = attempt;
     }
 
-    void send(Duration backoff) {
+    void sendAttempt(Duration backoff) {
       if (result.isDone()) {
         return;
       }
       var unused =
-          Futures.call(attempt)
+          Futures.callOperation(attempt)
               .whenComplete(
                   (response, failure) -> {
                     if (failure == null) {
                       result.complete(response);
-                    } else if (Futures.unwrap(failure) instanceof ServiceException exception
+                    } else if (Futures.unwrapFailure(failure) instanceof ServiceException exception
                         && isTransient(exception.getCode())) {
                       lastFailure = exception;
                       Duration halfBackoff = backoff.dividedBy(2);
-                      scheduler.schedule(
+                      scheduler.scheduleTask(
                           halfBackoff.plus(scheduler.drawJitter(halfBackoff)),
-                          () -> send(Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF)));
+                          () -> sendAttempt(Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF)));
                     } else {
                       result.completeExceptionally(failure);
                     }
                   });
     }
 
-    void expire(String table) {
+    void expireCall(String table) {
       ServiceException cause = lastFailure;
       String message =
           "Table %s did not answer within the request timeout of %d ms"

@@ -68,15 +68,16 @@ final class RoutedCall<R> {
   }
 
   static boolean hasCode(Throwable failure, Code code) {
-    return Futures.unwrap(failure) instanceof ServiceException exception
+    return Futures.unwrapFailure(failure) instanceof ServiceException exception
         && exception.getCode() == code;
   }
 
-  CompletableFuture<R> start(Duration stallTimeout) {
+  CompletableFuture<R> startCall(Duration stallTimeout) {
     order.forEach(ServerMonitor::probeIfSuspected);
-    Scheduler.Cancellable stallTimer = scheduler.schedule(stallTimeout, this::trySecondLiveServer);
+    Scheduler.Cancellable stallTimer =
+        scheduler.scheduleTask(stallTimeout, this::trySecondLiveServer);
     failOver();
-    return result.whenComplete((response, failure) -> stallTimer.cancel());
+    return result.whenComplete((response, failure) -> stallTimer.cancelTask());
   }
 
   private void failOver() {
@@ -94,9 +95,10 @@ final class RoutedCall<R> {
     if (direct == null) {
       failWithLastError();
     } else if (order.stream().anyMatch(ServerMonitor::mayBeStalled)) {
-      scheduler.schedule(scheduler.drawJitter(DIRECT_JITTER), () -> waitForStalledServers(direct));
+      scheduler.scheduleTask(
+          scheduler.drawJitter(DIRECT_JITTER), () -> waitForStalledServers(direct));
     } else {
-      scheduler.schedule(scheduler.drawJitter(DIRECT_JITTER), () -> sendDirectly(direct));
+      scheduler.scheduleTask(scheduler.drawJitter(DIRECT_JITTER), () -> sendDirectly(direct));
     }
   }
 
@@ -112,7 +114,7 @@ final class RoutedCall<R> {
     if (hasLiveAttempt()
         || tryNextServer()
         || order.stream().anyMatch(ServerMonitor::mayBeStalled)) {
-      scheduler.schedule(STALL_POLL_INTERVAL, () -> waitForStalledServers(direct));
+      scheduler.scheduleTask(STALL_POLL_INTERVAL, () -> waitForStalledServers(direct));
     } else {
       sendDirectly(direct);
     }
@@ -147,7 +149,7 @@ final class RoutedCall<R> {
       }
       pendingServers.add(next);
     }
-    send(next);
+    sendToServer(next);
     return true;
   }
 
@@ -157,7 +159,7 @@ final class RoutedCall<R> {
         && !failedServers.contains(server);
   }
 
-  private void send(ServerMonitor server) {
+  private void sendToServer(ServerMonitor server) {
     List<String> unreachable = new ArrayList<>(0);
     boolean acceptsRedirect;
     synchronized (this) {
@@ -171,7 +173,7 @@ final class RoutedCall<R> {
     Runnable watcher = this::failOver;
     server.addWatcher(watcher);
     var unused =
-        Futures.call(
+        Futures.callOperation(
                 () -> operation.sendToServer(server.getConnection(), unreachable, acceptsRedirect))
             .whenComplete(
                 (response, failure) -> {
@@ -194,16 +196,16 @@ final class RoutedCall<R> {
       synchronized (this) {
         pendingServers.remove(server);
         if (triedSecondLiveServer) {
-          failedServers.forEach(ServerMonitor::demote);
+          failedServers.forEach(ServerMonitor::demoteServer);
           pendingServers.stream()
               .filter(other -> order.indexOf(other) < order.indexOf(server))
-              .forEach(ServerMonitor::demote);
+              .forEach(ServerMonitor::demoteServer);
         }
       }
       operation.recordResponder(server);
       result.complete(response);
     } else {
-      send(chooseRedirectTarget(server, redirectAddress));
+      sendToServer(chooseRedirectTarget(server, redirectAddress));
     }
   }
 
@@ -230,7 +232,7 @@ final class RoutedCall<R> {
       }
     }
     if (unreachable) {
-      server.suspect(String.valueOf(Futures.unwrap(failure).getMessage()));
+      server.suspectServer(String.valueOf(Futures.unwrapFailure(failure).getMessage()));
       failOverUnlessPending();
       return;
     }
@@ -273,9 +275,9 @@ final class RoutedCall<R> {
     if (result.isDone()) {
       return;
     }
-    scheduler.schedule(SERVER_RETRY_INTERVAL, this::retryServers);
+    scheduler.scheduleTask(SERVER_RETRY_INTERVAL, this::retryServers);
     var unused =
-        Futures.call(() -> operation.sendDirectly(direct.get()))
+        Futures.callOperation(() -> operation.sendDirectly(direct.get()))
             .whenComplete(
                 (response, failure) -> {
                   if (failure == null) {
@@ -298,6 +300,6 @@ final class RoutedCall<R> {
     if (!hasLiveAttempt()) {
       tryNextServer();
     }
-    scheduler.schedule(SERVER_RETRY_INTERVAL, this::retryServers);
+    scheduler.scheduleTask(SERVER_RETRY_INTERVAL, this::retryServers);
   }
 }

@@ -83,7 +83,7 @@ final class ServerMonitor {
     return suspected && scheduler.getNanoTime() - stalledUntilNanos < 0;
   }
 
-  void demote() {
+  void demoteServer() {
     demotedUntilNanos = scheduler.getNanoTime() + DEMOTION_PERIOD.toNanos();
   }
 
@@ -107,7 +107,7 @@ final class ServerMonitor {
   }
 
   /** Sends the pending requests elsewhere, and all new ones until a ping succeeds. */
-  void suspect(String reason) {
+  void suspectServer(String reason) {
     List<Runnable> notified;
     synchronized (this) {
       if (!suspected) {
@@ -138,7 +138,7 @@ final class ServerMonitor {
   }
 
   /** Opens the connection ahead of a failover. */
-  void connect() {
+  void openConnection() {
     synchronized (this) {
       if (hasAnswered) {
         return;
@@ -156,7 +156,7 @@ final class ServerMonitor {
     }
     long sentNanos = scheduler.getNanoTime();
     var unused =
-        Futures.call(connection::ping)
+        Futures.callOperation(connection::pingServer)
             .whenComplete((answer, failure) -> finishPing(sentNanos, failure));
   }
 
@@ -181,12 +181,12 @@ final class ServerMonitor {
       }
     }
     if (failure != null && !answered) {
-      suspect(String.valueOf(Futures.unwrap(failure).getMessage()));
+      suspectServer(String.valueOf(Futures.unwrapFailure(failure).getMessage()));
     }
   }
 
   private void scheduleCheck() {
-    scheduler.schedule(Duration.ofNanos(checkIntervalNanos), this::checkSilence);
+    scheduler.scheduleTask(Duration.ofNanos(checkIntervalNanos), this::checkSilence);
   }
 
   /** Counts checks instead of elapsed time, so that a pause of this process suspects no server. */
@@ -208,7 +208,7 @@ final class ServerMonitor {
       scheduleCheck();
     }
     if (checkCount >= checkLimit) {
-      suspect("no answer for %d ms".formatted(checkLimit * checkIntervalNanos / 1_000_000));
+      suspectServer("no answer for %d ms".formatted(checkLimit * checkIntervalNanos / 1_000_000));
     } else if (checkCount >= SILENT_CHECKS_BEFORE_PING) {
       sendPing();
     }

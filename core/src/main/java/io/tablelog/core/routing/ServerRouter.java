@@ -84,7 +84,8 @@ public final class ServerRouter {
             .map(address -> requireNonNull(members.get(address)))
             .toList();
     scheduler.execute(
-        () -> ranks.stream().limit(PRECONNECTED_SERVER_COUNT).forEach(ServerMonitor::connect));
+        () ->
+            ranks.stream().limit(PRECONNECTED_SERVER_COUNT).forEach(ServerMonitor::openConnection));
     return new TableRoute(ranks);
   }
 
@@ -96,7 +97,7 @@ public final class ServerRouter {
     }
 
     @Override
-    public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
       TableRoute route = routes.getUnchecked(request.getTable());
       DataChange data = request.getRecord().getEntry().getData();
       boolean staged = data.getAdded().getPartsCount() + data.getRemoved().getPartsCount() > 0;
@@ -105,7 +106,7 @@ public final class ServerRouter {
               route.getCommitOrder(),
               directService,
               new CommitOperation(request, route, scheduler, scheduler.getNanoTime()))
-          .start(route.getStallTimeout().multipliedBy(staged ? STAGED_STALL_FACTOR : 1));
+          .startCall(route.getStallTimeout().multipliedBy(staged ? STAGED_STALL_FACTOR : 1));
     }
 
     @Override
@@ -114,8 +115,8 @@ public final class ServerRouter {
     }
 
     @Override
-    public CompletableFuture<ReadResponse> read(ReadRequest request) {
-      return routeRead(request.getTable(), service -> service.read(request));
+    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+      return routeRead(request.getTable(), service -> service.readSnapshot(request));
     }
 
     @Override
@@ -135,7 +136,7 @@ public final class ServerRouter {
         order = Stream.concat(order.stream().skip(1), Stream.of(preferred)).toList();
       }
       return new RoutedCall<>(scheduler, order, directService, new ReadOperation<>(call))
-          .start(route.getStallTimeout());
+          .startCall(route.getStallTimeout());
     }
   }
 
@@ -145,7 +146,7 @@ public final class ServerRouter {
     @Override
     public CompletableFuture<CommitResponse> sendToServer(
         TableService server, List<String> unreachableServers, boolean acceptsRedirect) {
-      return server.commit(
+      return server.submitCommit(
           request.toBuilder()
               .addAllUnreachableServers(unreachableServers)
               .setAcceptsRedirect(acceptsRedirect)
@@ -154,7 +155,7 @@ public final class ServerRouter {
 
     @Override
     public CompletableFuture<CommitResponse> sendDirectly(TableService engines) {
-      return engines.commit(request);
+      return engines.submitCommit(request);
     }
 
     @Override

@@ -37,7 +37,8 @@ final class TableRoute {
   /** Sends a read whose answer is ignored, unless the previous one is still pending. */
   void sendWarmingRead(Supplier<CompletableFuture<Object>> read) {
     if (warming.compareAndSet(false, true)) {
-      var unused = Futures.call(read).whenComplete((response, failure) -> warming.set(false));
+      var unused =
+          Futures.callOperation(read).whenComplete((response, failure) -> warming.set(false));
     }
   }
 

@@ -17,14 +17,14 @@ public final class Futures {
   private Futures() {}
 
   /** Returns the cause that a future's stages have wrapped. */
-  public static Throwable unwrap(Throwable failure) {
+  public static Throwable unwrapFailure(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
         : failure;
   }
 
   /** Calls {@code operation}, and turns an exception that it throws into a failed future. */
-  public static <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> operation) {
+  public static <T> CompletableFuture<T> callOperation(Supplier<CompletableFuture<T>> operation) {
     try {
       return operation.get();
     } catch (RuntimeException failure) {
@@ -34,31 +34,31 @@ public final class Futures {
 
   /** Passes the value of {@code future}, or its unwrapped failure, to a callback. */
   @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches onFailure.
-  public static <T> void observe(
+  public static <T> void observeOutcome(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
     future
         .thenAccept(onSuccess)
         .exceptionally(
             failure -> {
-              onFailure.accept(unwrap(failure));
+              onFailure.accept(unwrapFailure(failure));
               return null;
             });
   }
 
   /** Continues with {@code handler} when {@code future} fails with a {@code failureType}. */
-  public static <T, E extends Throwable> CompletableFuture<T> recover(
+  public static <T, E extends Throwable> CompletableFuture<T> recoverFailure(
       CompletableFuture<T> future,
       Class<E> failureType,
       Function<E, CompletableFuture<T>> handler) {
     return future.exceptionallyCompose(
         failure ->
-            failureType.isInstance(unwrap(failure))
-                ? handler.apply(failureType.cast(unwrap(failure)))
+            failureType.isInstance(unwrapFailure(failure))
+                ? handler.apply(failureType.cast(unwrapFailure(failure)))
                 : CompletableFuture.failedFuture(failure));
   }
 
   /** Runs {@code step} until it yields false or fails, in constant stack depth. */
-  public static CompletableFuture<Void> loop(Supplier<CompletableFuture<Boolean>> step) {
+  public static CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
     CompletableFuture<Void> finished = new CompletableFuture<>();
     continueLoop(step, finished);
     return finished;
@@ -67,14 +67,14 @@ public final class Futures {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback reports through `finished`.
   private static void continueLoop(
       Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> finished) {
-    CompletableFuture<Boolean> current = call(step);
+    CompletableFuture<Boolean> current = callOperation(step);
     while (current.isDone() && !current.isCompletedExceptionally() && current.join()) {
-      current = call(step);
+      current = callOperation(step);
     }
     current.whenComplete(
         (continues, failure) -> {
           if (failure != null) {
-            finished.completeExceptionally(unwrap(failure));
+            finished.completeExceptionally(unwrapFailure(failure));
           } else if (continues) {
             continueLoop(step, finished);
           } else {
@@ -84,7 +84,7 @@ public final class Futures {
   }
 
   /** Returns the results of all {@code futures} in order, or a failure of one of them. */
-  public static <T> CompletableFuture<List<T>> collect(List<CompletableFuture<T>> futures) {
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }
@@ -103,12 +103,12 @@ public final class Futures {
           if (index >= inputs.size()) {
             return completedFuture(false);
           }
-          return call(() -> operation.apply(inputs.get(index)))
+          return callOperation(() -> operation.apply(inputs.get(index)))
               .handle(
                   (output, failure) -> {
                     if (failure != null) {
                       nextIndex.set(inputs.size());
-                      throw new CompletionException(unwrap(failure));
+                      throw new CompletionException(unwrapFailure(failure));
                     }
                     outputs.set(index, output);
                     return true;
@@ -116,9 +116,9 @@ public final class Futures {
         };
     List<CompletableFuture<Void>> workers = new ArrayList<>();
     for (int worker = 0; worker < Math.min(concurrency, inputs.size()); worker++) {
-      workers.add(loop(mapNext));
+      workers.add(repeatStep(mapNext));
     }
-    return collect(workers)
+    return collectResults(workers)
         .thenApply(
             unused -> {
               List<O> results = new ArrayList<>(inputs.size());

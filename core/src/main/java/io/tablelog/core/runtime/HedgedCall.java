@@ -38,7 +38,7 @@ final class HedgedCall<T> {
     this.startNanos = scheduler.getNanoTime();
   }
 
-  CompletableFuture<T> start() {
+  CompletableFuture<T> startCall() {
     sendCopy();
     return result;
   }
@@ -55,10 +55,13 @@ final class HedgedCall<T> {
       }
     }
     long sentNanos = scheduler.getNanoTime();
-    Futures.observe(Futures.call(request), value -> succeed(value, sentNanos), this::handleFailure);
+    Futures.observeOutcome(
+        Futures.callOperation(request),
+        value -> completeCall(value, sentNanos),
+        this::handleFailure);
   }
 
-  private void succeed(T value, long sentNanos) {
+  private void completeCall(T value, long sentNanos) {
     hedgeDelay.recordLatency(scheduler.getNanoTime() - sentNanos - transferTime.toNanos());
     cancelTimer();
     result.complete(value);
@@ -87,12 +90,12 @@ final class HedgedCall<T> {
 
   private synchronized void scheduleCopy(Duration delay) {
     cancelTimer();
-    timer = scheduler.schedule(delay, this::sendCopy);
+    timer = scheduler.scheduleTask(delay, this::sendCopy);
   }
 
   private synchronized void cancelTimer() {
     if (timer != null) {
-      timer.cancel();
+      timer.cancelTask();
     }
   }
 }

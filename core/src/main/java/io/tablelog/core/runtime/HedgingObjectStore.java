@@ -40,37 +40,37 @@ public final class HedgingObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<StoredObject>> get(String key) {
-    return hedge(readDelay, 0, () -> store.get(key));
+  public CompletableFuture<Optional<StoredObject>> getObject(String key) {
+    return hedgeRequest(readDelay, 0, () -> store.getObject(key));
   }
 
   @Override
   public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-    return hedge(readDelay, length, () -> store.getRange(key, offset, length));
+    return hedgeRequest(readDelay, length, () -> store.getRange(key, offset, length));
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
-    return hedge(readDelay, 0, () -> store.head(key));
+  public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
+    return hedgeRequest(readDelay, 0, () -> store.headObject(key));
   }
 
   @Override
   public CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes) {
-    return hedge(
+    return hedgeRequest(
         writeDelay,
         bytes.length,
         () -> store.createIfAbsent(key, bytes).thenApply(result -> requireKnown(key, result)));
   }
 
   @Override
-  public CompletableFuture<Void> put(String key, byte[] bytes) {
-    return hedge(writeDelay, bytes.length, () -> store.put(key, bytes));
+  public CompletableFuture<Void> putObject(String key, byte[] bytes) {
+    return hedgeRequest(writeDelay, bytes.length, () -> store.putObject(key, bytes));
   }
 
   @Override
   public CompletableFuture<Void> uploadFile(String key, Path source) {
     // Copies are sent from memory, because the caller may replace the file while one is in flight.
-    return Futures.call(
+    return Futures.callOperation(
         () ->
             readSmallFile(source)
                 .map(bytes -> uploadBytes(key, bytes, source))
@@ -83,13 +83,13 @@ public final class HedgingObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> delete(List<String> keys) {
-    return store.delete(keys);
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
+    return store.deleteObjects(keys);
   }
 
   @Override
-  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
-    return store.list(prefix, startAfter);
+  public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
+    return store.listObjects(prefix, startAfter);
   }
 
   @Override
@@ -112,8 +112,8 @@ public final class HedgingObjectStore implements ObjectStore {
 
   /** A file transfer outlasts a longer outage than a hedged request does. */
   private CompletableFuture<Void> uploadBytes(String key, byte[] bytes, Path source) {
-    return Futures.recover(
-        put(key, bytes),
+    return Futures.recoverFailure(
+        putObject(key, bytes),
         StorageException.class,
         failure ->
             failure.isRetryable()
@@ -132,10 +132,10 @@ public final class HedgingObjectStore implements ObjectStore {
     }
   }
 
-  private <T> CompletableFuture<T> hedge(
+  private <T> CompletableFuture<T> hedgeRequest(
       HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {
     return new HedgedCall<>(scheduler, delay, Duration.ofNanos(byteCount * NANOS_PER_BYTE), request)
-        .start();
+        .startCall();
   }
 
   private static CreateResult requireKnown(String key, CreateResult result) {

@@ -23,10 +23,10 @@ public final class Listings {
       @Nullable String throughKey,
       Consumer<List<ObjectInfo>> visitor) {
     String[] startAfter = {afterKey};
-    return Futures.loop(
+    return Futures.repeatStep(
         () ->
             store
-                .list(prefix, startAfter[0])
+                .listObjects(prefix, startAfter[0])
                 .thenApply(
                     page -> {
                       List<ObjectInfo> inRange =

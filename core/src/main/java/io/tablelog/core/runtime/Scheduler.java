@@ -14,7 +14,7 @@ public interface Scheduler extends Executor {
   /** A scheduled task. */
   interface Cancellable {
     /** Prevents the task from running, unless it has started. */
-    void cancel();
+    void cancelTask();
   }
 
   /** Returns the monotonic clock, whose origin is arbitrary. */
@@ -27,15 +27,15 @@ public interface Scheduler extends Executor {
   long nextRandomLong();
 
   /** Runs {@code task} after {@code delay}. */
-  Cancellable schedule(Duration delay, Runnable task);
+  Cancellable scheduleTask(Duration delay, Runnable task);
 
   /** Returns the executor for long computations, which must not delay commits. */
   Executor getBackgroundExecutor();
 
   /** Returns a future that completes after {@code delay}. */
-  default CompletableFuture<Void> delay(Duration delay) {
+  default CompletableFuture<Void> completeAfter(Duration delay) {
     CompletableFuture<Void> elapsed = new CompletableFuture<>();
-    schedule(delay, () -> elapsed.complete(null));
+    scheduleTask(delay, () -> elapsed.complete(null));
     return elapsed;
   }
 

@@ -50,7 +50,7 @@ public final class SystemScheduler implements Scheduler {
   }
 
   @Override
-  public Cancellable schedule(Duration delay, Runnable task) {
+  public Cancellable scheduleTask(Duration delay, Runnable task) {
     Future<?> scheduled =
         timer.schedule(() -> execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> scheduled.cancel(false);

@@ -29,7 +29,7 @@ public record Literal(Value floor, boolean exact, boolean inRange) {
    *
    * @throws IllegalArgumentException if {@code object} is not comparable with {@code type}
    */
-  public static Literal convert(Type type, Object object) {
+  public static Literal convertObject(Type type, Object object) {
     if (type.isNested()) {
       throw createMismatchError(type, object);
     }

@@ -37,7 +37,7 @@ public final class Schema implements Serializable {
    *
    * @throws IllegalArgumentException if {@code text} is not a valid schema
    */
-  public static Schema parse(String text) {
+  public static Schema parseText(String text) {
     return createWithNewIds(new SchemaParser(text).parseCompleteFields());
   }
 

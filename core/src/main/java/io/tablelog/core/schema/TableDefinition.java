@@ -60,18 +60,18 @@ public final class TableDefinition implements Serializable {
   }
 
   /** Creates the definition of an unpartitioned table. */
-  public static TableDefinition create(Schema schema) {
-    return create(schema, List.of());
+  public static TableDefinition createDefinition(Schema schema) {
+    return createDefinition(schema, List.of());
   }
 
-  public static TableDefinition create(Schema schema, List<String> partitionColumnNames) {
+  public static TableDefinition createDefinition(Schema schema, List<String> partitionColumnNames) {
     List<Integer> ids = partitionColumnNames.stream().map(n -> schema.getField(n).id()).toList();
     return new TableDefinition(schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of());
   }
 
-  /** Creates a definition from the text that {@link Schema#parse} accepts. */
-  public static TableDefinition parse(String schemaText, String... partitionColumnNames) {
-    return create(Schema.parse(schemaText), List.of(partitionColumnNames));
+  /** Creates a definition from the text that {@link Schema#parseText} accepts. */
+  public static TableDefinition parseText(String schemaText, String... partitionColumnNames) {
+    return createDefinition(Schema.parseText(schemaText), List.of(partitionColumnNames));
   }
 
   public Schema getSchema() {

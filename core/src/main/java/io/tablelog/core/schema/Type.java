@@ -3,7 +3,7 @@ package io.tablelog.core.schema;
 import java.io.Serializable;
 import java.util.List;
 
-/** The type of a field. {@code toString} returns the syntax that {@link #parse} accepts. */
+/** The type of a field. {@code toString} returns the syntax that {@link #parseText} accepts. */
 public sealed interface Type extends Serializable
     permits PrimitiveType, DecimalType, StructType, ListType, MapType {
   /**
@@ -11,7 +11,7 @@ public sealed interface Type extends Serializable
    *
    * @throws IllegalArgumentException if {@code text} is not a type
    */
-  static Type parse(String text) {
+  static Type parseText(String text) {
     return new SchemaParser(text).parseCompleteType();
   }
 

@@ -48,7 +48,7 @@ public final class Value implements Comparable<Value>, Serializable {
    * @throws IllegalArgumentException if {@code type} cannot represent {@code object} exactly
    */
   public static Value of(Type type, Object object) {
-    Literal literal = Literal.convert(type, object);
+    Literal literal = Literal.convertObject(type, object);
     checkArgument(
         literal.exact() && literal.inRange(), "Type %s cannot represent %s exactly", type, object);
     return literal.floor();

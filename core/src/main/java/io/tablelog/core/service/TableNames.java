@@ -25,7 +25,7 @@ public final class TableNames {
 
   /** Returns {@code name}, or throws {@link IllegalArgumentException} if it is not valid. */
   @CanIgnoreReturnValue
-  public static String validate(String name) {
+  public static String validateName(String name) {
     if (!isValid(name)) {
       throw new IllegalArgumentException(
           "Invalid table name \"%s\": use 1 to %d ASCII letters, digits, \"_\" and \"-\", not starting with \"-\""

@@ -15,13 +15,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface TableService {
   /** Appends the request's record to the log, unless it is a duplicate or must be refused. */
-  CompletableFuture<CommitResponse> commit(CommitRequest request);
+  CompletableFuture<CommitResponse> submitCommit(CommitRequest request);
 
   /** Reports whether the request's read set or removals already conflict. Writes nothing. */
   CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request);
 
   /** Describes one version and, optionally, a page of its files. */
-  CompletableFuture<ReadResponse> read(ReadRequest request);
+  CompletableFuture<ReadResponse> readSnapshot(ReadRequest request);
 
   /** Returns a page of entries. */
   CompletableFuture<ChangesResponse> readChanges(ChangesRequest request);

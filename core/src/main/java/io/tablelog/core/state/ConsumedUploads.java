@@ -10,13 +10,13 @@ public final class ConsumedUploads {
   private ConsumedUploads() {}
 
   /** Returns whether a record has consumed the upload {@code number} of {@code lease}. */
-  public static boolean contains(Lease lease, long number) {
+  public static boolean containsUpload(Lease lease, long number) {
     return countBoundariesThrough(lease.getConsumedUploadRangesList(), number) % 2 == 1;
   }
 
   /** Returns the ranges of {@code lease} with {@code number} added. */
-  static List<Long> add(Lease lease, long number) {
-    if (contains(lease, number)) {
+  static List<Long> addUpload(Lease lease, long number) {
+    if (containsUpload(lease, number)) {
       throw new IllegalArgumentException(
           "upload=%d of leaseId=%d is consumed twice".formatted(number, lease.getId()));
     }

@@ -26,11 +26,11 @@ public final class ControlState {
   }
 
   /** Returns the state that a checkpoint holds. */
-  public static ControlState restore(TableHeader header, Collection<Lease> leases) {
+  public static ControlState restoreState(TableHeader header, Collection<Lease> leases) {
     SortedMap<Long, Lease> leasesById = new TreeMap<>();
     leases.forEach(lease -> leasesById.put(lease.getId(), lease));
     return new ControlState(
-        header, leasesById, leases.stream().mapToLong(ControlState::hash).sum());
+        header, leasesById, leases.stream().mapToLong(ControlState::hashMessage).sum());
   }
 
   public TableHeader getHeader() {
@@ -44,14 +44,14 @@ public final class ControlState {
 
   /** Returns the digest of all state. The header covers the files and the batches. */
   public long computeDigest() {
-    return hash(header) + leaseDigest;
+    return hashMessage(header) + leaseDigest;
   }
 
   long getLeaseDigest() {
     return leaseDigest;
   }
 
-  static long hash(MessageLite message) {
+  static long hashMessage(MessageLite message) {
     return Hashing.murmur3_128().hashBytes(message.toByteArray()).asLong();
   }
 }

@@ -40,7 +40,7 @@ public final class LogTail {
     return batches;
   }
 
-  LogTail append(LogFile file, List<Entry> entries) {
+  LogTail appendFile(LogFile file, List<Entry> entries) {
     long stagedFileCount =
         entries.stream().mapToLong(entry -> countStagedFiles(entry.getData())).sum();
     return new LogTail(

@@ -51,7 +51,8 @@ public final class StateTransition {
    *
    * @throws CorruptLogException if {@code file} does not follow from {@code before}
    */
-  public static ControlState replay(ControlState before, long previousChecksum, LogFile file) {
+  public static ControlState replayLogFile(
+      ControlState before, long previousChecksum, LogFile file) {
     LogObject body = file.body();
     if (body.getPreviousChecksum() != previousChecksum) {
       throw new CorruptLogException(body.getSequence(), "was written after another predecessor");
@@ -59,11 +60,11 @@ public final class StateTransition {
     StateTransition transition =
         new StateTransition(before, body.getSequence(), body.getTimestampMs());
     try {
-      body.getRecordsList().forEach(transition::apply);
+      body.getRecordsList().forEach(transition::applyRecord);
     } catch (IllegalArgumentException e) {
       throw new CorruptLogException(body.getSequence(), "cannot be applied: " + e.getMessage());
     }
-    ControlState after = transition.finish();
+    ControlState after = transition.finishTransition();
     if (after.computeDigest() != body.getStateDigest()) {
       throw new CorruptLogException(body.getSequence(), "does not match its state digest");
     }
@@ -85,7 +86,7 @@ public final class StateTransition {
   }
 
   /** Applies a record that the commit loop has accepted. */
-  public void apply(LogRecord record) {
+  public void applyRecord(LogRecord record) {
     switch (record.getKindCase()) {
       case ENTRY -> applyEntry(record.getEntry());
       case OPEN_LEASE -> openLease(record.getOpenLease());
@@ -103,7 +104,7 @@ public final class StateTransition {
   }
 
   /** Sets the fields of {@code object} that follow from its records. */
-  public LogObject.Builder describe(LogObject.Builder object) {
+  public LogObject.Builder describeState(LogObject.Builder object) {
     if (header.hasCheckpoint()) {
       object.setCheckpoint(header.getCheckpoint());
     }
@@ -111,12 +112,12 @@ public final class StateTransition {
         .setSequence(sequence)
         .setTimestampMs(timestampMs)
         .setVersion(header.getVersion())
-        .setStateDigest(finish().computeDigest())
+        .setStateDigest(finishTransition().computeDigest())
         .addAllGarbageSequences(header.getGarbageSequencesList())
         .addAllClosedLeases(closedLeases);
   }
 
-  private ControlState finish() {
+  private ControlState finishTransition() {
     return new ControlState(header.build(), leases, leaseDigest);
   }
 
@@ -153,9 +154,9 @@ public final class StateTransition {
   private void consumeUpload(ConsumedUpload upload) {
     Lease lease = requireLease(upload.getLeaseId());
     putLease(
-        renew(lease)
+        renewLease(lease)
             .clearConsumedUploadRanges()
-            .addAllConsumedUploadRanges(ConsumedUploads.add(lease, upload.getNumber()))
+            .addAllConsumedUploadRanges(ConsumedUploads.addUpload(lease, upload.getNumber()))
             .setDataKeyDigest(lease.getDataKeyDigest() + upload.getDataKeyDigest())
             .setFirstCommitSequence(
                 lease.getFirstCommitSequence() == 0 ? sequence : lease.getFirstCommitSequence())
@@ -176,7 +177,7 @@ public final class StateTransition {
   }
 
   private void renewLease(RenewLease renewal) {
-    Lease.Builder lease = renew(requireLease(renewal.getLeaseId()));
+    Lease.Builder lease = renewLease(requireLease(renewal.getLeaseId()));
     if (renewal.hasDeclaredPredicate()) {
       lease.setDeclaredPredicate(renewal.getDeclaredPredicate());
     }
@@ -191,7 +192,7 @@ public final class StateTransition {
     putLease(lease);
   }
 
-  private Lease.Builder renew(Lease lease) {
+  private Lease.Builder renewLease(Lease lease) {
     return lease.toBuilder()
         .setRenewalCount(lease.getRenewalCount() + 1)
         .setRenewedSequence(sequence)
@@ -202,7 +203,7 @@ public final class StateTransition {
   private void closeLease(long leaseId) {
     Lease lease = requireLease(leaseId);
     leases.remove(leaseId);
-    leaseDigest -= ControlState.hash(lease);
+    leaseDigest -= ControlState.hashMessage(lease);
     closedLeases.add(lease.toBuilder().clearDeclaredPredicate().clearReservation().build());
     addToGarbageChain();
   }
@@ -210,7 +211,7 @@ public final class StateTransition {
   private void publishCheckpoint(PublishCheckpoint publication) {
     String key = publication.getCheckpoint().getManifest().getKey();
     Upload upload =
-        Upload.parse(key)
+        Upload.parseKey(key)
             .orElseThrow(
                 () -> new IllegalArgumentException("manifest key=" + key + " has no lease"));
     consumeUpload(
@@ -259,6 +260,8 @@ public final class StateTransition {
   private void putLease(Lease.Builder builder) {
     Lease lease = builder.build();
     Lease replaced = leases.put(lease.getId(), lease);
-    leaseDigest += ControlState.hash(lease) - (replaced == null ? 0 : ControlState.hash(replaced));
+    leaseDigest +=
+        ControlState.hashMessage(lease)
+            - (replaced == null ? 0 : ControlState.hashMessage(replaced));
   }
 }

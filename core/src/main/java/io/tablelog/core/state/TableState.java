@@ -31,12 +31,12 @@ public record TableState(
   }
 
   /** Returns the state of {@code checkpoint}, whose last log object is {@code file}. */
-  public static TableState restore(Checkpoint checkpoint, LogFile file, PartStore parts) {
+  public static TableState restoreState(Checkpoint checkpoint, LogFile file, PartStore parts) {
     CheckpointManifest manifest = checkpoint.manifest();
     return new TableState(
         LogPosition.of(file),
-        ControlState.restore(manifest.getHeader(), manifest.getLeasesList()),
-        FileIndex.open(parts, manifest.getFiles()),
+        ControlState.restoreState(manifest.getHeader(), manifest.getLeasesList()),
+        FileIndex.openIndex(parts, manifest.getFiles()),
         checkpoint,
         LogTail.EMPTY);
   }
@@ -46,26 +46,26 @@ public record TableState(
    *
    * @throws CorruptLogException if {@code file} does not follow from this state
    */
-  public TableState apply(LogFile file) {
+  public TableState applyLogFile(LogFile file) {
     if (file.getSequence() != getSequence() + 1) {
       throw new CorruptLogException(file.getSequence(), "cannot follow sequence=" + getSequence());
     }
-    ControlState nextControl = StateTransition.replay(control, position.checksum(), file);
+    ControlState nextControl = StateTransition.replayLogFile(control, position.checksum(), file);
     List<Entry> entries = file.getEntries();
     FileIndex nextFiles = files;
     for (Entry entry : entries) {
       nextFiles = TableVersion.applyToFiles(nextFiles, entry);
     }
     return new TableState(
-        LogPosition.of(file), nextControl, nextFiles, base, tail.append(file, entries));
+        LogPosition.of(file), nextControl, nextFiles, base, tail.appendFile(file, entries));
   }
 
   /** Returns the same state, built on a {@code checkpoint} between the base and this position. */
-  public TableState rebase(Checkpoint checkpoint) {
+  public TableState rebaseOnCheckpoint(Checkpoint checkpoint) {
     return new TableState(
         position,
         control,
-        files.rebase(checkpoint.manifest().getFiles()),
+        files.rebaseOnManifest(checkpoint.manifest().getFiles()),
         checkpoint,
         tail.removeThrough(checkpoint.getSequence()));
   }

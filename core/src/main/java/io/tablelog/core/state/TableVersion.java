@@ -10,7 +10,7 @@ import io.tablelog.core.index.FileIndex;
 /** The definition, totals and files of one committed version. Immutable. */
 public record TableVersion(TableHeader header, FileIndex files) {
   /** Returns the version after {@code entry}. Lease and retention fields are not advanced. */
-  public TableVersion apply(Entry entry, long timestampMs) {
+  public TableVersion applyEntry(Entry entry, long timestampMs) {
     TableHeader.Builder next = header.toBuilder();
     applyToHeader(next, entry, timestampMs);
     return new TableVersion(next.build(), applyToFiles(files, entry));
@@ -60,10 +60,10 @@ public record TableVersion(TableHeader header, FileIndex files) {
 
   static FileIndex applyToFiles(FileIndex files, Entry entry) {
     if (entry.hasData()) {
-      return files.apply(
+      return files.applyChange(
           entry.getVersion(), entry.getData().getAdded(), entry.getData().getRemoved());
     }
-    return entry.hasDrop() ? files.clear(entry.getVersion()) : files;
+    return entry.hasDrop() ? files.clearFiles(entry.getVersion()) : files;
   }
 
   private static void addToTotals(TableHeader.Builder header, FileSet files, int sign) {

@@ -45,7 +45,7 @@ public final class BatchRunsBenchmark {
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) -> {
-              if (method.getName().equals("put")) {
+              if (method.getName().equals("putObject")) {
                 writtenByteCount.addAndGet(((byte[]) arguments[1]).length);
               } else if (method.getName().equals("getRange")) {
                 readCount.incrementAndGet();
@@ -81,7 +81,7 @@ public final class BatchRunsBenchmark {
       PartStore parts = createPartStore(1 << 20);
       long startNanos = System.nanoTime();
       manifest =
-          BatchRuns.open(parts, manifest)
+          BatchRuns.openRuns(parts, manifest)
               .writeCheckpoint(records, new PartWriter(parts, new Upload(1, 1)), false)
               .join();
       long nanos = System.nanoTime() - startNanos;
@@ -89,11 +89,11 @@ public final class BatchRunsBenchmark {
       slowestNanos = Math.max(slowestNanos, nanos);
       largestManifest = Math.max(largestManifest, manifest.getSerializedSize());
       obsoleteKeys.removeAll(BatchRuns.listPartKeys(manifest));
-      store.delete(obsoleteKeys).join();
+      store.deleteObjects(obsoleteKeys).join();
     }
     long storedByteCount =
         BatchRuns.listPartKeys(manifest).stream()
-            .mapToLong(key -> store.head(key).join().orElseThrow().byteCount())
+            .mapToLong(key -> store.headObject(key).join().orElseThrow().byteCount())
             .sum();
     System.out.printf(
         "records/s=%.0f slowest_checkpoint_ms=%d stored_bytes/record=%.1f"
@@ -108,14 +108,14 @@ public final class BatchRunsBenchmark {
   }
 
   private void measureLookups(String label, long cacheByteCount, LongFunction<BatchKey> keys) {
-    BatchRuns runs = BatchRuns.open(createPartStore(cacheByteCount), manifest);
+    BatchRuns runs = BatchRuns.openRuns(createPartStore(cacheByteCount), manifest);
     Random random = new Random(1);
     readCount.set(0);
     readByteCount.set(0);
     for (int lookup = 0; lookup < LOOKUP_COUNT; lookup++) {
       long index = random.nextLong(recordCount);
       BatchKey key = keys.apply(index);
-      BatchRecord record = runs.lookup(key).join().record();
+      BatchRecord record = runs.lookUpBatch(key).join().record();
       checkState(key.equals(createKey(index)) ? record.getVersion() == index : record == null);
     }
     System.out.printf(

@@ -90,16 +90,16 @@ class BatchRunsTest {
   void reportsEveryCorruptByteTruncationAndDeletion() {
     writeCheckpoint(createRecords(0, 40), false);
     String key = BatchRuns.listPartKeys(manifest).get(0);
-    byte[] original = objects.get(key).join().orElseThrow().bytes();
+    byte[] original = objects.getObject(key).join().orElseThrow().bytes();
     for (int index = 0; index < original.length; index++) {
       byte[] corrupt = original.clone();
       corrupt[index] ^= 4;
-      objects.put(key, corrupt).join();
+      objects.putObject(key, corrupt).join();
       assertDamageIsReported();
-      objects.put(key, Arrays.copyOf(original, index)).join();
+      objects.putObject(key, Arrays.copyOf(original, index)).join();
       assertDamageIsReported();
     }
-    objects.delete(List.of(key)).join();
+    objects.deleteObjects(List.of(key)).join();
     assertDamageIsReported();
   }
 
@@ -125,7 +125,7 @@ class BatchRunsTest {
             .mapToLong(BatchKey::getBatchNumber)
             .max()
             .orElse(-1);
-    assertThat(runs.lookup(key).join())
+    assertThat(runs.lookUpBatch(key).join())
         .isEqualTo(new BatchLookup(expectedRecords.get(key), expectedMaximum));
   }
 
@@ -138,14 +138,14 @@ class BatchRunsTest {
             .writeCheckpoint(records, new PartWriter(createPartStore(), upload), rewriteAll)
             .join();
     obsoleteKeys.removeAll(BatchRuns.listPartKeys(manifest));
-    objects.delete(obsoleteKeys).join();
-    assertThat(objects.list("", "").join().objects().stream().map(ObjectInfo::key).toList())
+    objects.deleteObjects(obsoleteKeys).join();
+    assertThat(objects.listObjects("", "").join().objects().stream().map(ObjectInfo::key).toList())
         .isEqualTo(BatchRuns.listPartKeys(manifest).stream().sorted().toList());
     if (expectedRecords.size() < 5000) {
       assertThat(manifest.getDigest())
           .isEqualTo(expectedRecords.values().stream().mapToLong(BatchRuns::hashRecord).sum());
     }
-    return objects.list(upload.createMetadataKey(""), "").join().objects().stream()
+    return objects.listObjects(upload.createMetadataKey(""), "").join().objects().stream()
         .mapToLong(ObjectInfo::byteCount)
         .sum();
   }

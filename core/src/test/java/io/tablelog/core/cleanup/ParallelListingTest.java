@@ -27,8 +27,8 @@ final class ParallelListingTest {
               random.nextLong(1L << random.nextInt(1, 60)), random.nextBoolean() ? 16 : 36);
       expectedKeys.add("data/7/" + random.nextInt(1, 3) + "/" + name);
     }
-    expectedKeys.forEach(key -> store.put(key, new byte[0]).join());
-    store.put("data/70/1/a", new byte[0]).join();
+    expectedKeys.forEach(key -> store.putObject(key, new byte[0]).join());
+    store.putObject("data/70/1/a", new byte[0]).join();
     List<String> keys = new ArrayList<>();
 
     new ParallelListing(store, "data/7/", page -> page.forEach(object -> keys.add(object.key())))

@@ -1,8 +1,8 @@
 package io.tablelog.core.engine;
 
-import static io.tablelog.core.engine.TestTable.bind;
+import static io.tablelog.core.engine.TestTable.bindPredicate;
 import static io.tablelog.core.engine.TestTable.createRequest;
-import static io.tablelog.core.engine.TestTable.scan;
+import static io.tablelog.core.engine.TestTable.scanFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.expression.Predicates;
@@ -37,7 +37,7 @@ final class CommitTest {
     for (int batch = 0; batch < 300; batch++) {
       for (TableEngine writer : writers) {
         responses.add(
-            writer.commit(
+            writer.submitCommit(
                 table.createAppend("stream", batch, table.createFiles(batch % 5, 1)).build()));
       }
     }
@@ -49,23 +49,23 @@ final class CommitTest {
       assertThat(copies).extracting(Accepted::getVersion).containsOnly(copies.get(0).getVersion());
       assertThat(copies).filteredOn(Accepted::getDuplicate).hasSize(2);
     }
-    assertThat(scan(table.startEngine(""), table.getVersion())).hasSize(300);
+    assertThat(scanFiles(table.startEngine(""), table.getVersion())).hasSize(300);
   }
 
   @Test
   void treatsLateBatchAsNewAndOldBatchAsDuplicateAfterFailover() {
-    long expectedVersion = append("stream", 7, 0).getAccepted().getVersion();
+    long expectedVersion = appendBatch("stream", 7, 0).getAccepted().getVersion();
     table.engine.writeCheckpoint().join();
     TableEngine successor = table.startEngine("");
     Accepted late =
         successor
-            .commit(table.createAppend("stream", 6, table.createFiles(0, 1)).build())
+            .submitCommit(table.createAppend("stream", 6, table.createFiles(0, 1)).build())
             .join()
             .getAccepted();
     successor.writeCheckpoint().join();
     Accepted retry =
         successor
-            .commit(table.createAppend("stream", 7, table.createFiles(0, 1)).build())
+            .submitCommit(table.createAppend("stream", 7, table.createFiles(0, 1)).build())
             .join()
             .getAccepted();
 
@@ -80,16 +80,17 @@ final class CommitTest {
     long readVersion = table.getVersion();
     long changeVersion =
         table
-            .commit(table.createAppend("stream", 0, table.createFiles(3, fileCount)))
+            .commitRequest(table.createAppend("stream", 0, table.createFiles(3, fileCount)))
             .getAccepted()
             .getVersion();
     table.engine.writeCheckpoint().join();
     TableEngine successor = table.startEngine("");
 
-    Refusal refusal = successor.commit(createReader(0, readVersion, 3).build()).join().getRefusal();
+    Refusal refusal =
+        successor.submitCommit(createReader(0, readVersion, 3).build()).join().getRefusal();
     assertThat(refusal.getVersion()).isEqualTo(changeVersion);
     assertThat(refusal.getReason()).isEqualTo(Reason.CONFLICT);
-    assertThat(successor.commit(createReader(1, readVersion, 4).build()).join().hasAccepted())
+    assertThat(successor.submitCommit(createReader(1, readVersion, 4).build()).join().hasAccepted())
         .isTrue();
   }
 
@@ -98,7 +99,7 @@ final class CommitTest {
   void letsOneOfTwoConcurrentCompactionsRemoveAFile(int fileCount) {
     List<DataFile> inputs = table.createFiles(3, fileCount);
     long readVersion =
-        table.commit(table.createAppend("stream", 0, inputs)).getAccepted().getVersion();
+        table.commitRequest(table.createAppend("stream", 0, inputs)).getAccepted().getVersion();
     List<CommitRequest> compactions = new ArrayList<>();
     for (int batch = 0; batch < 2; batch++) {
       compactions.add(
@@ -109,27 +110,29 @@ final class CommitTest {
               .build());
     }
     List<CompletableFuture<CommitResponse>> responses =
-        compactions.stream().map(table.engine::commit).toList();
+        compactions.stream().map(table.engine::submitCommit).toList();
 
     assertThat(responses).filteredOn(response -> response.join().hasAccepted()).hasSize(1);
-    assertThat(scan(table.engine, table.getVersion()))
+    assertThat(scanFiles(table.engine, table.getVersion()))
         .hasSize(fileCount)
         .doesNotContain(inputs.get(0));
-    assertThat(table.commit(createReader(0, readVersion, 3)).hasAccepted()).isTrue();
+    assertThat(table.commitRequest(createReader(0, readVersion, 3)).hasAccepted()).isTrue();
   }
 
   @Test
   void refusesToAddAPathTwiceOrRemoveAnAbsentFile() {
     List<DataFile> files = table.createFiles(0, 1);
-    long version = table.commit(table.createAppend("stream", 0, files)).getAccepted().getVersion();
+    long version =
+        table.commitRequest(table.createAppend("stream", 0, files)).getAccepted().getVersion();
     CommitRequest.Builder removal =
         table
             .createChange("job", 0, Kind.WRITE, List.of(), table.createFiles(0, 1))
             .setReadVersion(version);
 
-    assertThat(table.commit(table.createAppend("stream", 1, files)).getRefusal().getReason())
+    assertThat(table.commitRequest(table.createAppend("stream", 1, files)).getRefusal().getReason())
         .isEqualTo(Reason.ALREADY_ADDED);
-    assertThat(table.commit(removal).getRefusal().getReason()).isEqualTo(Reason.FILE_NOT_LIVE);
+    assertThat(table.commitRequest(removal).getRefusal().getReason())
+        .isEqualTo(Reason.FILE_NOT_LIVE);
   }
 
   @Test
@@ -137,13 +140,13 @@ final class CommitTest {
     CommitRequest.Builder original = table.createAppend("stream", 0, table.createFiles(0, 1));
     CommitRequest.Builder uncommitted = table.createAppend("stream", 1, table.createFiles(0, 1));
     long closedLeaseId = table.openLease(false);
-    table.commit(
+    table.commitRequest(
         createRequest(
             LogRecord.newBuilder()
                 .setCloseLease(CloseLease.newBuilder().setLeaseId(closedLeaseId))));
     TableEngine stale = table.startEngine("stale:1");
     stale.confirmHead().join();
-    long expectedVersion = table.commit(original).getAccepted().getVersion();
+    long expectedVersion = table.commitRequest(original).getAccepted().getVersion();
     original
         .getRecordBuilder()
         .getEntryBuilder()
@@ -155,9 +158,9 @@ final class CommitTest {
         .getDataBuilder()
         .setTransactionLeaseId(closedLeaseId);
 
-    assertThat(stale.commit(original.build()).join().getAccepted().getVersion())
+    assertThat(stale.submitCommit(original.build()).join().getAccepted().getVersion())
         .isEqualTo(expectedVersion);
-    assertThat(stale.commit(uncommitted.build()).join().getRefusal().getReason())
+    assertThat(stale.submitCommit(uncommitted.build()).join().getRefusal().getReason())
         .isEqualTo(Reason.LEASE_CLOSED);
   }
 
@@ -166,9 +169,9 @@ final class CommitTest {
     long holderLeaseId = table.openLease(true);
     Reservation.Builder reservation =
         Reservation.newBuilder()
-            .setPredicate(bind(Predicates.equal("day", 3L)))
+            .setPredicate(bindPredicate(Predicates.equal("day", 3L)))
             .setDurationMs(120_000);
-    table.commit(
+    table.commitRequest(
         createRequest(
             LogRecord.newBuilder()
                 .setRenewLease(
@@ -182,20 +185,21 @@ final class CommitTest {
         .getDataBuilder()
         .setTransactionLeaseId(holderLeaseId);
 
-    assertThat(append("stream", 0, 3).getRetryAfterMs()).isPositive();
-    assertThat(append("stream", 1, 4).hasAccepted()).isTrue();
-    assertThat(table.commit(holder).hasAccepted()).isTrue();
-    assertThat(append("stream", 0, 3).hasAccepted()).isTrue();
+    assertThat(appendBatch("stream", 0, 3).getRetryAfterMs()).isPositive();
+    assertThat(appendBatch("stream", 1, 4).hasAccepted()).isTrue();
+    assertThat(table.commitRequest(holder).hasAccepted()).isTrue();
+    assertThat(appendBatch("stream", 0, 3).hasAccepted()).isTrue();
   }
 
-  private CommitResponse append(String writerId, long batchNumber, long day) {
-    return table.commit(table.createAppend(writerId, batchNumber, table.createFiles(day, 1)));
+  private CommitResponse appendBatch(String writerId, long batchNumber, long day) {
+    return table.commitRequest(
+        table.createAppend(writerId, batchNumber, table.createFiles(day, 1)));
   }
 
   private CommitRequest.Builder createReader(long batchNumber, long readVersion, long day) {
     return table
         .createAppend("reader", batchNumber, table.createFiles(day, 1))
         .setReadVersion(readVersion)
-        .addReadPredicates(bind(Predicates.equal("day", day)));
+        .addReadPredicates(bindPredicate(Predicates.equal("day", day)));
   }
 }

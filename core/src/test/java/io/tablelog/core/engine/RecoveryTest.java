@@ -1,6 +1,6 @@
 package io.tablelog.core.engine;
 
-import static io.tablelog.core.engine.TestTable.scan;
+import static io.tablelog.core.engine.TestTable.scanFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,8 +27,8 @@ final class RecoveryTest {
   void appendBatches() {
     for (int batch = 0; batch < BATCH_COUNT; batch++) {
       List<DataFile> added = table.createFiles(batch % 7, 1);
-      table.store.put(TestTable.NAME + "/" + added.get(0).getPath(), new byte[0]).join();
-      table.commit(table.createAppend("stream", batch, added));
+      table.store.putObject(TestTable.NAME + "/" + added.get(0).getPath(), new byte[0]).join();
+      table.commitRequest(table.createAppend("stream", batch, added));
       files.addAll(added);
     }
     table.engine.writeCheckpoint().join();
@@ -39,7 +39,7 @@ final class RecoveryTest {
   void readsEveryVersion() {
     TableEngine reader = table.startEngine("");
     for (int version = 1; version <= HEAD_VERSION; version += 13) {
-      assertThat(scan(reader, version))
+      assertThat(scanFiles(reader, version))
           .containsExactlyInAnyOrderElementsOf(files.subList(0, version - 1));
     }
   }
@@ -47,7 +47,7 @@ final class RecoveryTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "1", "57", "99999", "-4", "text"})
   void findsTheHeadWhateverTheHintSays(String hint) {
-    table.store.put(TestTable.NAME + "/log_hint", hint.getBytes(US_ASCII)).join();
+    table.store.putObject(TestTable.NAME + "/log_hint", hint.getBytes(US_ASCII)).join();
 
     assertThat(table.startEngine("").confirmHead().join().getVersion()).isEqualTo(HEAD_VERSION);
   }
@@ -57,43 +57,44 @@ final class RecoveryTest {
   void rebuildsFromTheLogWhenCheckpointsAreDamaged(boolean keepsNewestManifest) {
     String manifestKey =
         table.engine.confirmHead().join().getHeader().getCheckpoint().getManifest().getKey();
-    for (ObjectInfo object : table.store.list(TestTable.NAME + "/metadata/", "").join().objects()) {
+    for (ObjectInfo object :
+        table.store.listObjects(TestTable.NAME + "/metadata/", "").join().objects()) {
       if (!keepsNewestManifest || !object.key().endsWith(manifestKey)) {
-        table.store.put(object.key(), new byte[3]).join();
+        table.store.putObject(object.key(), new byte[3]).join();
       }
     }
-    assertThat(table.engine.verify().join().problems())
+    assertThat(table.engine.verifyTable().join().problems())
         .singleElement()
         .asString()
         .contains("checkpoint");
 
     TableEngine writer = table.startEngine("");
-    assertThat(scan(writer, HEAD_VERSION)).containsExactlyInAnyOrderElementsOf(files);
+    assertThat(scanFiles(writer, HEAD_VERSION)).containsExactlyInAnyOrderElementsOf(files);
     assertThat(
             writer
-                .commit(table.createAppend("stream", 5, List.of()).build())
+                .submitCommit(table.createAppend("stream", 5, List.of()).build())
                 .join()
                 .getAccepted()
                 .getVersion())
         .isEqualTo(7);
     writer.writeCheckpoint().join();
     writer.awaitCheckpoint().join();
-    assertThat(writer.verify().join().problems()).isEmpty();
+    assertThat(writer.verifyTable().join().problems()).isEmpty();
   }
 
   @Test
   void reportsACorruptLogObjectAndAMissingFile() {
-    table.store.delete(List.of(TestTable.NAME + "/" + files.get(9).getPath())).join();
-    assertThat(table.engine.verify().join().problems())
+    table.store.deleteObjects(List.of(TestTable.NAME + "/" + files.get(9).getPath())).join();
+    assertThat(table.engine.verifyTable().join().problems())
         .singleElement()
         .asString()
         .contains(files.get(9).getPath());
 
     String key =
         TestTable.NAME + "/" + LogFile.getKey(table.engine.confirmHead().join().getSequence());
-    byte[] bytes = table.store.get(key).join().orElseThrow().bytes();
+    byte[] bytes = table.store.getObject(key).join().orElseThrow().bytes();
     bytes[bytes.length - 1] ^= 1;
-    table.store.put(key, bytes).join();
+    table.store.putObject(key, bytes).join();
     assertThatThrownBy(() -> table.startEngine("").confirmHead().join())
         .hasMessageContaining("checksum");
   }

@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
 /** A table in memory with one open lease, and builders of the requests that a client sends. */
 final class TestTable {
   static final String NAME = "events";
-  static final TableDefinition DEFINITION = TableDefinition.parse("id bigint, day bigint", "day");
+  static final TableDefinition DEFINITION =
+      TableDefinition.parseText("id bigint, day bigint", "day");
 
   final ObjectStore store = new MemoryObjectStore(InstantSource.system());
   final TableEngine engine = startEngine("");
@@ -44,7 +45,7 @@ final class TestTable {
         Entry.newBuilder()
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))
             .setCreate(DEFINITION.toProto());
-    commit(createRequest(LogRecord.newBuilder().setEntry(create)));
+    commitRequest(createRequest(LogRecord.newBuilder().setEntry(create)));
     leaseId = openLease(false);
   }
 
@@ -60,13 +61,13 @@ final class TestTable {
   long openLease(boolean pinsVersion) {
     OpenLease.Builder lease =
         OpenLease.newBuilder().setTimeoutMs(60_000).setPinsVersion(pinsVersion);
-    return commit(createRequest(LogRecord.newBuilder().setOpenLease(lease)))
+    return commitRequest(createRequest(LogRecord.newBuilder().setOpenLease(lease)))
         .getAccepted()
         .getLeaseId();
   }
 
-  CommitResponse commit(CommitRequest.Builder request) {
-    return engine.commit(request.build()).join();
+  CommitResponse commitRequest(CommitRequest.Builder request) {
+    return engine.submitCommit(request.build()).join();
   }
 
   long getVersion() {
@@ -100,8 +101,8 @@ final class TestTable {
     DataChange.Builder change =
         DataChange.newBuilder()
             .setKind(kind)
-            .setAdded(FileSets.stage(added, writer).join())
-            .setRemoved(FileSets.stage(removed, writer).join());
+            .setAdded(FileSets.stageFiles(added, writer).join())
+            .setRemoved(FileSets.stageFiles(removed, writer).join());
     BatchKey.Builder batch =
         BatchKey.newBuilder().setIncarnation(1).setWriterId(writerId).setBatchNumber(batchNumber);
     return createRequest(
@@ -112,18 +113,20 @@ final class TestTable {
     return CommitRequest.newBuilder().setTable(NAME).setRecord(record);
   }
 
-  static PredicateProto bind(Predicate predicate) {
-    return predicate.bind(DEFINITION.getSchema()).toProto();
+  static PredicateProto bindPredicate(Predicate predicate) {
+    return predicate.bindToSchema(DEFINITION.getSchema()).toProto();
   }
 
-  static List<DataFile> scan(TableEngine reader, long version) {
+  static List<DataFile> scanFiles(TableEngine reader, long version) {
     List<DataFile> files = new ArrayList<>();
     ByteString token = ByteString.EMPTY;
     do {
       ReadRequest.Builder request =
           ReadRequest.newBuilder().setVersion(version).setResumeToken(token);
       ReadResponse page =
-          reader.read(request.setPredicate(bind(Predicates.alwaysTrue())).build()).join();
+          reader
+              .readSnapshot(request.setPredicate(bindPredicate(Predicates.alwaysTrue())).build())
+              .join();
       files.addAll(FileList.fromBytes(page.getFiles()));
       token = page.getResumeToken();
     } while (!token.isEmpty());

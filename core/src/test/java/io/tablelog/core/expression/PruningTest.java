@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the evaluator with a row-by-row model that does not use the value encoding. */
 class PruningTest {
-  private static final Schema SCHEMA = Schema.parse("n int, x double, s string, p string");
+  private static final Schema SCHEMA = Schema.parseText("n int, x double, s string, p string");
   private static final List<Object> STRINGS = List.of("", "a", "ab", "b", "é", "\uffff", "😀");
   private static final Map<String, List<Object>> DOMAINS =
       Map.of(
@@ -54,8 +54,8 @@ class PruningTest {
       List<Map<String, Object>> rows = generateRows();
       DataFile file = describeRows(rows);
       Predicate predicate = generatePredicate(3);
-      BoundPredicate bound = BoundPredicate.fromProto(predicate.bind(SCHEMA).toProto());
-      assertThat(bound).isEqualTo(predicate.bind(SCHEMA));
+      BoundPredicate bound = BoundPredicate.fromProto(predicate.bindToSchema(SCHEMA).toProto());
+      assertThat(bound).isEqualTo(predicate.bindToSchema(SCHEMA));
       long matchCount = rows.stream().filter(row -> evaluateRow(predicate, row) == 1).count();
       if (!bound.mayMatch(file)) {
         prunedCount++;
@@ -81,14 +81,14 @@ class PruningTest {
             createBuilder(3)
                 .addStatistics(new ColumnStatistics(2, 0, nanCount, bound, bound))
                 .build();
-        assertThat(predicate.bind(SCHEMA).mayMatch(file)).isEqualTo(nanCount != 0);
+        assertThat(predicate.bindToSchema(SCHEMA).mayMatch(file)).isEqualTo(nanCount != 0);
       }
     }
   }
 
   @Test
   void comparesTimestampsWithoutRounding() {
-    Schema schema = Schema.parse("t timestamp");
+    Schema schema = Schema.parseText("t timestamp");
     Instant latest = Instant.parse("2024-05-01T09:15:00.250640Z");
     Value bound = Value.of(schema.getField("t").type(), latest);
     DataFile file =
@@ -98,9 +98,9 @@ class PruningTest {
                 equal("t", latest),
                 greaterThan("t", "2024-05-01 09:15:00.250"),
                 lessThan("t", latest.plusNanos(1))))
-        .allMatch(predicate -> predicate.bind(schema).mayMatch(file));
+        .allMatch(predicate -> predicate.bindToSchema(schema).mayMatch(file));
     assertThat(List.of(equal("t", latest.plusNanos(1)), greaterThan("t", latest)))
-        .noneMatch(predicate -> predicate.bind(schema).mayMatch(file));
+        .noneMatch(predicate -> predicate.bindToSchema(schema).mayMatch(file));
   }
 
   @Test
@@ -112,7 +112,8 @@ class PruningTest {
               .addPartitionValue(4, stored == null ? null : Value.ofString(stored))
               .build();
       for (String queried : tags) {
-        BoundPredicate bound = (queried == null ? isNull("p") : equal("p", queried)).bind(SCHEMA);
+        BoundPredicate bound =
+            (queried == null ? isNull("p") : equal("p", queried)).bindToSchema(SCHEMA);
         assertThat(bound.mayMatch(file)).isEqualTo(Objects.equals(stored, queried));
         assertThat(bound.mustMatch(file)).isEqualTo(Objects.equals(stored, queried));
       }
@@ -126,7 +127,7 @@ class PruningTest {
       deep = not(Predicates.or(deep, isNull("x")));
     }
     for (Predicate predicate : List.of(deep, equal("missing", 1), equal("n", "1"), isNaN("n"))) {
-      assertThatIllegalArgumentException().isThrownBy(() -> predicate.bind(SCHEMA));
+      assertThatIllegalArgumentException().isThrownBy(() -> predicate.bindToSchema(SCHEMA));
     }
   }
 

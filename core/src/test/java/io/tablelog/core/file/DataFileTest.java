@@ -117,7 +117,9 @@ class DataFileTest {
                     Stream.of(-1L, 0L, 1L)
                         .map(
                             second ->
-                                Partition.EMPTY.append(5, value).append(1, Value.ofLong(second))))
+                                Partition.EMPTY
+                                    .appendValue(5, value)
+                                    .appendValue(1, Value.ofLong(second))))
             .toList();
     assertThat(partitions).isSorted().doesNotHaveDuplicates();
     assertThat(

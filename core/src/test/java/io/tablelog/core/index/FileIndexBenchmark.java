@@ -210,7 +210,7 @@ public final class FileIndexBenchmark {
   }
 
   private List<DataFile> scanFiles(BoundPredicate predicate, int maxByteCount) {
-    return index.scan(predicate, ByteString.EMPTY, maxByteCount).join().files();
+    return index.scanFiles(predicate, ByteString.EMPTY, maxByteCount).join().files();
   }
 
   private int drawHotPartition() {
@@ -225,11 +225,11 @@ public final class FileIndexBenchmark {
 
   private void commitChange(List<DataFile> added, List<DataFile> removed) {
     version++;
-    index = index.apply(version, stageFiles(added), stageFiles(removed));
+    index = index.applyChange(version, stageFiles(added), stageFiles(removed));
   }
 
   private FileSet stageFiles(List<DataFile> files) {
-    FileSet set = FileSets.stage(files, createWriter()).join();
+    FileSet set = FileSets.stageFiles(files, createWriter()).join();
     loggedByteCount += set.getSerializedSize();
     for (PartReference part : set.getPartsList()) {
       loggedByteCount += part.getByteCount();
@@ -242,14 +242,14 @@ public final class FileIndexBenchmark {
     long start = System.nanoTime();
     Set<String> previousKeys = new HashSet<>(FileIndex.listPartKeys(manifest));
     manifest = index.writeCheckpoint(version, createWriter(), false).join();
-    index = index.rebase(manifest);
+    index = index.rebaseOnManifest(manifest);
     maxCheckpointNanos = Math.max(maxCheckpointNanos, System.nanoTime() - start);
     checkpointByteCount += manifest.getSerializedSize();
     for (PartReference part : manifest.getPartsList()) {
       checkpointByteCount += previousKeys.remove(part.getKey()) ? 0 : part.getByteCount();
     }
     garbageKeys.addAll(previousKeys);
-    store.getObjectStore().delete(garbageKeys).join();
+    store.getObjectStore().deleteObjects(garbageKeys).join();
     garbageKeys.clear();
   }
 

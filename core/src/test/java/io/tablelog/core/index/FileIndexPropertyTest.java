@@ -84,16 +84,16 @@ class FileIndexPropertyTest {
                 .sorted())
         .isEqualTo(added.stream().sorted().toList());
     version += 1 + random.nextInt(2);
-    index = index.apply(version, addedSet, removedSet);
-    replayedIndex = replayedIndex.apply(version, addedSet, removedSet);
+    index = index.applyChange(version, addedSet, removedSet);
+    replayedIndex = replayedIndex.applyChange(version, addedSet, removedSet);
     removed.forEach(liveFiles::remove);
     removedFiles.addAll(removed);
     liveFiles.addAll(added);
   }
 
   private void dropTable() {
-    index = index.clear(++version);
-    replayedIndex = replayedIndex.clear(version);
+    index = index.clearFiles(++version);
+    replayedIndex = replayedIndex.clearFiles(version);
     liveFiles.clear();
     removedFiles.clear();
     generator.changePartitioning();
@@ -102,8 +102,8 @@ class FileIndexPropertyTest {
   /** Publishes the previous checkpoint, which later commits have raced, or starts the next. */
   private void advanceCheckpoint() {
     if (pendingManifest != null) {
-      index.prefetch(pendingManifest).join();
-      index = index.rebase(pendingManifest);
+      index.prefetchParts(pendingManifest).join();
+      index = index.rebaseOnManifest(pendingManifest);
       pendingManifest = null;
       return;
     }
@@ -116,7 +116,7 @@ class FileIndexPropertyTest {
       assertThat(partKeys).hasSameSizeAs(writtenKeys);
     }
     assertThat(pendingManifest.getDigest()).isEqualTo(FileList.of(liveFiles).getDigest());
-    checkFiles(List.of(FileIndex.open(fixture.createStore(1 << 20), pendingManifest), index));
+    checkFiles(List.of(FileIndex.openIndex(fixture.createStore(1 << 20), pendingManifest), index));
   }
 
   private void checkFiles(List<FileIndex> indexes) {

@@ -42,18 +42,18 @@ class FileIndexTest {
   @Test
   void loadsOnlyThePartsOfTheScannedPartition() {
     PartStore coldStore = fixture.createStore(64 << 20);
-    FileIndex cold = FileIndex.open(coldStore, manifest);
+    FileIndex cold = FileIndex.openIndex(coldStore, manifest);
     BoundPredicate predicate = SyntheticTable.matchPartitions(500, 1);
     assertThat(coldStore.getCache().getByteCount()).isZero();
     assertThat(scanFiles(cold, predicate)).isEqualTo(selectFiles(predicate)).isNotEmpty();
     assertThat(countResidentParts(coldStore)).isBetween(1L, 2L);
-    assertThat(cold.scan(predicate, ByteString.EMPTY, 1 << 20)).isCompleted();
+    assertThat(cold.scanFiles(predicate, ByteString.EMPTY, 1 << 20)).isCompleted();
   }
 
   @Test
   void scansATableThatExceedsTheCache() {
     PartStore smallStore = fixture.createStore(100_000);
-    FileIndex cold = FileIndex.open(smallStore, manifest);
+    FileIndex cold = FileIndex.openIndex(smallStore, manifest);
     cold.loadAll().join();
     for (BoundPredicate predicate :
         List.of(BoundPredicate.ALWAYS_TRUE, SyntheticTable.matchKey(0.5))) {
@@ -73,10 +73,10 @@ class FileIndexTest {
   @Test
   void failsOnlyCallsThatNeedADamagedPartAndRecoversWithIt() {
     String key = manifest.getParts(0).getKey();
-    byte[] bytes = fixture.objects.get(key).join().orElseThrow().bytes();
+    byte[] bytes = fixture.objects.getObject(key).join().orElseThrow().bytes();
     bytes[100]++;
-    fixture.objects.put(key, bytes).join();
-    FileIndex cold = FileIndex.open(fixture.createStore(64 << 20), manifest);
+    fixture.objects.putObject(key, bytes).join();
+    FileIndex cold = FileIndex.openIndex(fixture.createStore(64 << 20), manifest);
     assertThat(scanFiles(cold, SyntheticTable.matchPartitions(900, 1))).isNotEmpty();
     assertThatThrownBy(() -> scanFiles(cold, BoundPredicate.ALWAYS_TRUE))
         .hasCauseInstanceOf(DamagedPartException.class)
@@ -85,7 +85,7 @@ class FileIndexTest {
         .hasCauseInstanceOf(DamagedPartException.class);
     assertThatThrownBy(cold.loadAll()::join).hasCauseInstanceOf(DamagedPartException.class);
     bytes[100]--;
-    fixture.objects.put(key, bytes).join();
+    fixture.objects.putObject(key, bytes).join();
     assertThat(scanFiles(cold, BoundPredicate.ALWAYS_TRUE)).hasSize(FILE_COUNT);
   }
 
@@ -93,7 +93,7 @@ class FileIndexTest {
   void refusesAManifestThatLacksAPart() {
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> FileIndex.open(fixture.store, manifest.toBuilder().removeParts(7).build()));
+            () -> FileIndex.openIndex(fixture.store, manifest.toBuilder().removeParts(7).build()));
   }
 
   @Test
@@ -158,12 +158,12 @@ class FileIndexTest {
   void prefetchesNewPartsOnlyForAWarmReader() {
     PartStore warmStore = fixture.createStore(64 << 20);
     PartStore coldStore = fixture.createStore(64 << 20);
-    FileIndex warm = FileIndex.open(warmStore, manifest);
-    FileIndex cold = FileIndex.open(coldStore, manifest);
+    FileIndex warm = FileIndex.openIndex(warmStore, manifest);
+    FileIndex cold = FileIndex.openIndex(coldStore, manifest);
     warm.loadAll().join();
     commitAndCheckpoint(SyntheticTable.createFiles(1000, 0, PARTITION_COUNT, random), List.of());
-    warm.prefetch(manifest).join();
-    cold.prefetch(manifest).join();
+    warm.prefetchParts(manifest).join();
+    cold.prefetchParts(manifest).join();
     assertThat(countResidentParts(warmStore)).isEqualTo(manifest.getPartsCount());
     assertThat(countResidentParts(coldStore)).isZero();
   }
@@ -173,7 +173,7 @@ class FileIndexTest {
     Set<String> previousKeys = new HashSet<>(FileIndex.listPartKeys(manifest));
     index = fixture.applyChange(index, ++version, added, removed);
     manifest = fixture.writeCheckpoint(index, version, false);
-    index = index.rebase(manifest);
+    index = index.rebaseOnManifest(manifest);
     return manifest.getPartsList().stream()
         .filter(part -> !previousKeys.contains(part.getKey()))
         .map(PartReference::getFiles)

@@ -99,14 +99,14 @@ class FileSetsTest {
                 .build()
                 .toByteArray())) {
       FileSet set =
-          staged.toBuilder().setParts(0, fixture.createWriter().write(bytes).join()).build();
+          staged.toBuilder().setParts(0, fixture.createWriter().writePart(bytes).join()).build();
       assertThatThrownBy(FileSets.loadVerified(set, fixture.store)::join)
           .hasCauseInstanceOf(DamagedPartException.class);
     }
   }
 
   private List<DataFile> loadFiles(Predicate<PartReference> filter) {
-    return FileSets.load(staged, fixture.createStore(0), filter).join().stream()
+    return FileSets.loadFiles(staged, fixture.createStore(0), filter).join().stream()
         .flatMap(List::stream)
         .toList();
   }

@@ -41,12 +41,12 @@ final class IndexFixture {
   }
 
   FileSet stageFiles(List<DataFile> files) {
-    return FileSets.stage(files, createWriter()).join();
+    return FileSets.stageFiles(files, createWriter()).join();
   }
 
   FileIndex applyChange(
       FileIndex index, long version, List<DataFile> added, List<DataFile> removed) {
-    return index.apply(version, stageFiles(added), stageFiles(removed));
+    return index.applyChange(version, stageFiles(added), stageFiles(removed));
   }
 
   FileIndexManifest writeCheckpoint(FileIndex index, long version, boolean rewriteAll) {
@@ -57,9 +57,9 @@ final class IndexFixture {
   List<ObjectInfo> listNewestUpload() {
     String prefix = new Upload(1, uploadCount).createMetadataKey("");
     List<ObjectInfo> all = new ArrayList<>();
-    for (List<ObjectInfo> page = objects.list(prefix, "").join().objects();
+    for (List<ObjectInfo> page = objects.listObjects(prefix, "").join().objects();
         !page.isEmpty();
-        page = objects.list(prefix, all.get(all.size() - 1).key()).join().objects()) {
+        page = objects.listObjects(prefix, all.get(all.size() - 1).key()).join().objects()) {
       all.addAll(page);
     }
     return all;
@@ -73,7 +73,10 @@ final class IndexFixture {
     int pageCount = 0;
     do {
       FilePage page =
-          indexes.get(pageCount++ % indexes.size()).scan(predicate, token, pageByteCount).join();
+          indexes
+              .get(pageCount++ % indexes.size())
+              .scanFiles(predicate, token, pageByteCount)
+              .join();
       if (page.files().size() > 1) {
         assertThat(page.files().getEncodedByteCount()).isLessThanOrEqualTo(pageByteCount);
       }

@@ -41,13 +41,14 @@ class RotatingLeaseTest {
                 .setEntry(
                     Entry.newBuilder()
                         .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-                        .setCreate(TableDefinition.parse("id bigint").toProto()))));
+                        .setCreate(TableDefinition.parseText("id bigint").toProto()))));
   }
 
   @Test
   void sharesOneOpeningAmongConcurrentUsers() {
     List<HeldLease> leases =
-        awaitResult(Futures.collect(Stream.generate(rotating::acquireLease).limit(5).toList()));
+        awaitResult(
+            Futures.collectResults(Stream.generate(rotating::acquireLease).limit(5).toList()));
     assertThat(leases).containsOnly(leases.get(0));
     assertThat(getOpenLeases()).hasSize(1);
   }

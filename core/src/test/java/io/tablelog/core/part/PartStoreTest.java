@@ -33,59 +33,62 @@ class PartStoreTest {
 
   @Test
   void readsWhatItWroteUnderTheUploadPrefix() {
-    PartReference part = writer.write(new byte[] {1, 2, 3}).join();
-    assertThat(Upload.parse(part.getKey())).contains(new Upload(3, 4));
-    assertThat(store.read(part).join()).containsExactly(1, 2, 3);
+    PartReference part = writer.writePart(new byte[] {1, 2, 3}).join();
+    assertThat(Upload.parseKey(part.getKey())).contains(new Upload(3, 4));
+    assertThat(store.readPart(part).join()).containsExactly(1, 2, 3);
     assertThat(store.readRange(part.getKey(), 1, 2).join()).containsExactly(2, 3);
   }
 
   @Test
   void reportsChangedTruncatedAndAbsentParts() {
-    PartReference part = writer.write(new byte[] {1, 2, 3}).join();
-    objects.put(part.getKey(), new byte[] {1, 2, 4}).join();
-    assertDamaged(store.read(part), "checksum");
-    objects.put(part.getKey(), new byte[] {1, 2}).join();
-    assertDamaged(store.load(part, CONTENT, Content::new), "ends before");
+    PartReference part = writer.writePart(new byte[] {1, 2, 3}).join();
+    objects.putObject(part.getKey(), new byte[] {1, 2, 4}).join();
+    assertDamaged(store.readPart(part), "checksum");
+    objects.putObject(part.getKey(), new byte[] {1, 2}).join();
+    assertDamaged(store.loadPart(part, CONTENT, Content::new), "ends before");
     assertDamaged(store.readRange(part.getKey(), 1, 2), "ends before");
-    objects.delete(List.of(part.getKey())).join();
-    assertDamaged(store.read(part), "absent");
+    objects.deleteObjects(List.of(part.getKey())).join();
+    assertDamaged(store.readPart(part), "absent");
     assertDamaged(store.readRange(part.getKey(), 0, 1), "absent");
   }
 
   @Test
   void sharesALoadAndDoesNotCacheItsFailure() {
-    PartReference part = writer.write(new byte[1]).join();
+    PartReference part = writer.writePart(new byte[1]).join();
     CompletableFuture<Content> pending = new CompletableFuture<>();
-    var unused = store.derive(part, CONTENT, () -> pending);
-    CompletableFuture<Content> shared = store.load(part, CONTENT, Content::new);
+    var unused = store.deriveValue(part, CONTENT, () -> pending);
+    CompletableFuture<Content> shared = store.loadPart(part, CONTENT, Content::new);
     pending.completeExceptionally(new StorageException("Injected outage", true));
     assertThatThrownBy(shared::join).hasCauseInstanceOf(StorageException.class);
-    assertThat(store.load(part, CONTENT, Content::new).join().bytes()).hasSize(1);
+    assertThat(store.loadPart(part, CONTENT, Content::new).join().bytes()).hasSize(1);
   }
 
   @Test
   void evictsTheLeastRecentlyUsedParts() {
     List<PartReference> parts = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
-      parts.add(writer.write(new byte[2000]).join());
-      store.load(parts.get(count), CONTENT, Content::new).join();
+      parts.add(writer.writePart(new byte[2000]).join());
+      store.loadPart(parts.get(count), CONTENT, Content::new).join();
       assertThat(store.findCached(parts.get(0), CONTENT)).isNotNull();
       assertThat(cache.getByteCount()).isLessThanOrEqualTo(cache.getMaxByteCount());
     }
     assertThat(store.findCached(parts.get(1), CONTENT)).isNull();
     assertThat(
-            store.load(writer.write(new byte[20_000]).join(), CONTENT, Content::new).join().bytes())
+            store
+                .loadPart(writer.writePart(new byte[20_000]).join(), CONTENT, Content::new)
+                .join()
+                .bytes())
         .hasSize(20_000);
   }
 
   @Test
   void keepsTablesApartInOneCache() {
-    PartReference part = writer.write(new byte[1]).join();
-    store.load(part, CONTENT, Content::new).join();
+    PartReference part = writer.writePart(new byte[1]).join();
+    store.loadPart(part, CONTENT, Content::new).join();
     PartStore other =
         new PartStore(
             new PrefixedObjectStore(objects, "other/"), cache, SystemScheduler.getInstance());
-    assertDamaged(other.load(part, CONTENT, Content::new), "absent");
+    assertDamaged(other.loadPart(part, CONTENT, Content::new), "absent");
   }
 
   @Test

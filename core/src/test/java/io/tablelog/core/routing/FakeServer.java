@@ -36,10 +36,10 @@ final class FakeServer implements ServerConnection {
   FakeServer(ManualScheduler scheduler, int id) {
     this.scheduler = scheduler;
     this.id = id;
-    this.responder = request -> accept();
+    this.responder = request -> createAcceptance();
   }
 
-  CommitResponse accept() {
+  CommitResponse createAcceptance() {
     return CommitResponse.newBuilder().setAccepted(Accepted.newBuilder().setVersion(id)).build();
   }
 
@@ -48,48 +48,49 @@ final class FakeServer implements ServerConnection {
         request ->
             request.getAcceptsRedirect() && !request.getUnreachableServersList().contains(address)
                 ? CommitResponse.newBuilder().setRedirectAddress(address).build()
-                : accept();
+                : createAcceptance();
   }
 
   @Override
-  public CompletableFuture<Void> ping() {
+  public CompletableFuture<Void> pingServer() {
     pingCount++;
-    return answer(
+    return answerAfter(
         Duration.ofMillis(1),
         failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null,
         () -> null);
   }
 
   @Override
-  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
     commits.add(request);
-    return answer(latency, failureCode, () -> responder.apply(request));
+    return answerAfter(latency, failureCode, () -> responder.apply(request));
   }
 
   @Override
-  public CompletableFuture<ReadResponse> read(ReadRequest request) {
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
     readCount++;
-    return answer(latency, failureCode, () -> ReadResponse.newBuilder().setVersion(id).build());
+    return answerAfter(
+        latency, failureCode, () -> ReadResponse.newBuilder().setVersion(id).build());
   }
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return answer(latency, failureCode, ConflictResponse::getDefaultInstance);
+    return answerAfter(latency, failureCode, ConflictResponse::getDefaultInstance);
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return answer(latency, failureCode, ChangesResponse::getDefaultInstance);
+    return answerAfter(latency, failureCode, ChangesResponse::getDefaultInstance);
   }
 
-  private <R> CompletableFuture<R> answer(Duration delay, Code code, Supplier<R> response) {
+  private <R> CompletableFuture<R> answerAfter(Duration delay, Code code, Supplier<R> response) {
     if (paused) {
       return new CompletableFuture<>();
     }
     return code == null
-        ? scheduler.delay(delay).thenApply(unused -> response.get())
+        ? scheduler.completeAfter(delay).thenApply(unused -> response.get())
         : scheduler
-            .delay(Duration.ofMillis(1))
+            .completeAfter(Duration.ofMillis(1))
             .thenCompose(unused -> failedFuture(new ServiceException(code, "injected " + code)));
   }
 }

@@ -44,7 +44,7 @@ class ServerRouterTest {
       new RetryingTableService(router.createService(), scheduler, Duration.ofSeconds(30), () -> "");
 
   @BeforeEach
-  void connect() {
+  void createRouter() {
     assertThat(commitWithin(100)).isEqualTo(0);
     servers.get(0).commits.clear();
   }
@@ -89,10 +89,10 @@ class ServerRouterTest {
   @Test
   void suspectsNoServerAfterAPauseOfTheClient() {
     servers.get(0).latency = Duration.ofMillis(200);
-    CompletableFuture<CommitResponse> response = router.createService().commit(COMMIT);
+    CompletableFuture<CommitResponse> response = router.createService().submitCommit(COMMIT);
     scheduler.pauseFor(Duration.ofSeconds(1));
     scheduler.runFor(Duration.ofSeconds(1));
-    assertThat(response).isCompletedWithValue(servers.get(0).accept());
+    assertThat(response).isCompletedWithValue(servers.get(0).createAcceptance());
     assertThat(servers.get(1).commits).isEmpty();
   }
 
@@ -141,7 +141,7 @@ class ServerRouterTest {
   @Test
   void waitsForSilentServersBeforeItCommitsDirectly() {
     servers.forEach(server -> server.paused = true);
-    CompletableFuture<CommitResponse> response = service.commit(COMMIT);
+    CompletableFuture<CommitResponse> response = service.submitCommit(COMMIT);
     scheduler.runFor(Duration.ofSeconds(3));
     assertThat(direct.commits).isEmpty();
     scheduler.runFor(Duration.ofSeconds(5));
@@ -153,14 +153,14 @@ class ServerRouterTest {
   void movesAStarvedDirectCommitToARecoveredServer() {
     servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
     direct.paused = true;
-    scheduler.schedule(Duration.ofSeconds(3), () -> servers.get(1).failureCode = null);
+    scheduler.scheduleTask(Duration.ofSeconds(3), () -> servers.get(1).failureCode = null);
     assertThat(commitWithin(6000)).isEqualTo(1);
   }
 
   @Test
   void boundsTheRequestRateDuringAStorageOutage() {
     servers.forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
-    CompletableFuture<CommitResponse> response = service.commit(COMMIT);
+    CompletableFuture<CommitResponse> response = service.submitCommit(COMMIT);
     scheduler.runFor(Duration.ofSeconds(31));
     assertThatThrownBy(() -> response.getNow(null))
         .hasMessageContaining("request timeout")
@@ -175,7 +175,7 @@ class ServerRouterTest {
     servers.get(0).failureCode = Code.OVERLOADED;
     servers.get(1).failureCode = Code.OVERLOADED;
     assertThat(readWithin(service, 70)).isEqualTo(2);
-    scheduler.schedule(Duration.ofMillis(500), () -> servers.get(0).failureCode = null);
+    scheduler.scheduleTask(Duration.ofMillis(500), () -> servers.get(0).failureCode = null);
     assertThat(commitWithin(2000)).isEqualTo(0);
     assertThat(servers.get(1).commits).isEmpty();
   }
@@ -210,9 +210,9 @@ class ServerRouterTest {
   void waitsForAReservationBeyondTheRequestTimeout() {
     servers.get(0).responder =
         request -> CommitResponse.newBuilder().setRetryAfterMs(60_000).build();
-    scheduler.schedule(
+    scheduler.scheduleTask(
         Duration.ofSeconds(40),
-        () -> servers.get(0).responder = request -> servers.get(0).accept());
+        () -> servers.get(0).responder = request -> servers.get(0).createAcceptance());
     assertThat(commitWithin(41_000)).isEqualTo(0);
   }
 
@@ -231,11 +231,11 @@ class ServerRouterTest {
   }
 
   private long commitWithin(long milliseconds) {
-    return awaitResult(service.commit(COMMIT), milliseconds).getAccepted().getVersion();
+    return awaitResult(service.submitCommit(COMMIT), milliseconds).getAccepted().getVersion();
   }
 
   private long readWithin(TableService reader, long milliseconds) {
-    return awaitResult(reader.read(READ), milliseconds).getVersion();
+    return awaitResult(reader.readSnapshot(READ), milliseconds).getVersion();
   }
 
   private <T> T awaitResult(CompletableFuture<T> future, long milliseconds) {

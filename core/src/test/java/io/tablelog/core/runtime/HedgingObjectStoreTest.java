@@ -36,7 +36,7 @@ class HedgingObjectStoreTest {
     assertUploadSucceeds(
         Duration.ofSeconds(10),
         operation ->
-            operation.equals("put")
+            operation.equals("putObject")
                 ? CompletableFuture.failedFuture(new StorageException("injected", true))
                 : null);
   }

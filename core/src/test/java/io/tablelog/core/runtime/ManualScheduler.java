@@ -53,7 +53,7 @@ public final class ManualScheduler implements Scheduler {
   }
 
   @Override
-  public Cancellable schedule(Duration delay, Runnable action) {
+  public Cancellable scheduleTask(Duration delay, Runnable action) {
     Task task = new Task(nowNanos + delay.toNanos(), taskCount++, action);
     tasks.add(task);
     return () -> tasks.remove(task);
@@ -61,7 +61,7 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public void execute(Runnable action) {
-    schedule(Duration.ZERO, action);
+    scheduleTask(Duration.ZERO, action);
   }
 
   @Override

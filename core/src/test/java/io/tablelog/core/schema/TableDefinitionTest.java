@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TableDefinitionTest {
   private final TableDefinition definition =
-      TableDefinition.parse(
+      TableDefinition.parseText(
           "id INT not null, tag string, `a \"b\"` decimal(9,2), m map<string, array<struct<x: float>>>",
           "TAG");
 
@@ -26,7 +26,7 @@ class TableDefinitionTest {
     assertThat(schema)
         .hasToString(
             "id int not null, tag string, \"a \"\"b\"\"\" decimal(9, 2), m map<string, list<struct<x float>>>")
-        .isEqualTo(Schema.parse(schema.toString()));
+        .isEqualTo(Schema.parseText(schema.toString()));
     assertThat(schema.getFields()).extracting(Field::id).containsExactly(1, 2, 3, 4);
     assertThat(definition.getLastFieldId()).isEqualTo(8);
   }
@@ -45,13 +45,13 @@ class TableDefinitionTest {
         "\"a int"
       })
   void rejectsMalformedSchema(String text) {
-    assertThatIllegalArgumentException().isThrownBy(() -> Schema.parse(text));
+    assertThatIllegalArgumentException().isThrownBy(() -> Schema.parseText(text));
   }
 
   @Test
   void rejectsDeepNesting() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Type.parse("list<".repeat(5000) + "int" + ">".repeat(5000)))
+        .isThrownBy(() -> Type.parseText("list<".repeat(5000) + "int" + ">".repeat(5000)))
         .withMessageContaining("nesting");
   }
 
@@ -64,7 +64,7 @@ class TableDefinitionTest {
             renameColumn("tag", "label"),
             dropColumn("`a \"b\"`"),
             widenColumn("m.value.element.x", PrimitiveType.DOUBLE),
-            addColumn("m.value.element.y", Type.parse("list<int not null>")),
+            addColumn("m.value.element.y", Type.parseText("list<int not null>")),
             addColumn("tag", PrimitiveType.DATE),
             setProperty("owner", "ads"));
     evolved.checkEvolutionFrom(definition);

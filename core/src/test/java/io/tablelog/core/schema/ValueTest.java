@@ -87,7 +87,7 @@ class ValueTest {
             new BigDecimal("-999999999999999999999999999999999999.99"))
         .forEach(
             (name, object) -> {
-              Type type = Type.parse(name);
+              Type type = Type.parseText(name);
               assertThat(Value.of(type, object).toObject(type)).isEqualTo(object);
             });
   }
@@ -118,6 +118,6 @@ class ValueTest {
         .forEach(
             (name, object) ->
                 assertThatIllegalArgumentException()
-                    .isThrownBy(() -> Value.of(Type.parse(name), object)));
+                    .isThrownBy(() -> Value.of(Type.parseText(name), object)));
   }
 }

@@ -46,10 +46,10 @@ public final class Session implements AutoCloseable {
 
   /** Gives {@code now()} one value in all later statements, so that pruning agrees with rows. */
   public void freezeClock() {
-    execute("BEGIN TRANSACTION");
+    executeSql("BEGIN TRANSACTION");
   }
 
-  public void execute(String sql) {
+  public void executeSql(String sql) {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     } catch (SQLException e) {

@@ -199,7 +199,7 @@ public final class DataFileWriter {
     for (Field field : definition.getPartitionFields()) {
       String text = (String) file.partitionKeys().get(PARTITION_PREFIX + field.id());
       partition =
-          partition.append(
+          partition.appendValue(
               field.id(),
               text == null
                   ? null

@@ -38,8 +38,8 @@ public final class AppendJob extends Job {
       List<DataFile> files =
           new InputRows(session, definition.getSchema(), source).consumeQuery(writer::writeRows);
       append.addFiles(files);
-      return JobResult.create(
-          batch == null ? append.commitWithoutBatchId() : append.commit(batch),
+      return JobResult.createResult(
+          batch == null ? append.commitWithoutBatchId() : append.commitBatch(batch),
           files,
           List.of(),
           1);

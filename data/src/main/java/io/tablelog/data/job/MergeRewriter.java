@@ -62,7 +62,7 @@ final class MergeRewriter implements Rewriter {
     String columns = Sql.formatPositionalNames(fields.size());
     input.consumeQuery(
         query -> {
-          session.execute(
+          session.executeSql(
               "CREATE TEMP TABLE source AS FROM (%s) AS q(%s)".formatted(query, columns));
           return true;
         });
@@ -70,7 +70,7 @@ final class MergeRewriter implements Rewriter {
         "(FROM (SELECT %s, rowid FROM source) AS q(%s, %s))"
             .formatted(columns, Sql.joinNames(fields), SOURCE_ROW);
     checkKeysAreDistinct();
-    session.execute(
+    session.executeSql(
         "CREATE TEMP TABLE matches(file_number INT, source_row BIGINT, first_round INT, discard_round INT)");
   }
 
@@ -111,7 +111,7 @@ final class MergeRewriter implements Rewriter {
   @Override
   public List<FileRewrite> rewriteFiles(List<DataFile> files) {
     if (!discardedFileNumbers.isEmpty()) {
-      session.execute(
+      session.executeSql(
           "UPDATE matches SET discard_round = %s WHERE discard_round IS NULL AND file_number IN (SELECT unnest(%s))"
               .formatted(round, discardedFileNumbers));
       discardedFileNumbers.clear();
@@ -130,7 +130,7 @@ final class MergeRewriter implements Rewriter {
             .filter(updatedFields::contains)
             .map(field -> " OR t.%1$s IS DISTINCT FROM s.%1$s".formatted(quoteName(field.name())))
             .collect(joining("", "false", ""));
-    session.execute(
+    session.executeSql(
         """
         CREATE OR REPLACE TEMP TABLE updates AS
         SELECT s.*, m.%1$s, m.%2$s FROM %4$s s JOIN (

@@ -25,8 +25,8 @@ final class ReplaceRewriter implements Rewriter {
     this.context = context;
     Schema schema = context.getDefinition().getSchema();
     context.getSession().freezeClock();
-    condition = Condition.parse(context.getSession(), schema, conditionText);
-    certainlyDeleted = condition.subset().bind(schema);
+    condition = Condition.parseText(context.getSession(), schema, conditionText);
+    certainlyDeleted = condition.subset().bindToSchema(schema);
     insertedFiles =
         source == null
             ? List.of()

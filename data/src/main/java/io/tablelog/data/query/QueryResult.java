@@ -53,10 +53,10 @@ public final class QueryResult implements Iterable<List<@Nullable Object>>, Auto
     columnNames = List.copyOf(types.keySet());
     localTimestampFlags =
         types.values().stream().map(type -> type.matches("TIMESTAMP(_[MN]?S)?")).toList();
-    session.execute(
+    session.executeSql(
         "CREATE TEMP TABLE %s AS FROM query(%s) AS q(%s)"
             .formatted(TABLE, quoteText(sql), Sql.formatPositionalNames(types.size())));
-    session.execute("COMMIT");
+    session.executeSql("COMMIT");
     rowCount = Long.parseLong(session.queryTexts("SELECT count(*) FROM " + TABLE).get(0));
   }
 

@@ -67,7 +67,7 @@ public final class QueryRunner {
         snapshot.scanFiles(statement.derivePredicate(table.getName(), definition.getSchema()));
     // The session deletes the downloads when the result is closed.
     String rows = new LocalFiles(session, table, definition, files).selectRows(files);
-    session.execute("CREATE TEMP VIEW " + quoteName(table.getName()) + " AS " + rows);
+    session.executeSql("CREATE TEMP VIEW " + quoteName(table.getName()) + " AS " + rows);
     return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
   }
 }

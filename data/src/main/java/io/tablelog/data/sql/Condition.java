@@ -27,7 +27,7 @@ public record Condition(String sql, Predicate superset, Predicate subset) {
    *
    * @throws IllegalArgumentException if it is not a boolean expression over {@code schema}
    */
-  public static Condition parse(Session session, Schema schema, String text) {
+  public static Condition parseText(Session session, Schema schema, String text) {
     JsonNode tree = SqlParser.parseCondition(session, text);
     // The newline ends a trailing comment.
     String sql = "(" + text + "\n)";

@@ -202,7 +202,9 @@ public final class Compactor {
         } catch (CommitConflictException e) {
           Schema schema = transaction.getDefinition().getSchema();
           Set<DataFile> replaced = new HashSet<>();
-          transaction.advance().forEach(change -> replaced.addAll(change.removedFiles()));
+          transaction
+              .advanceReadVersion()
+              .forEach(change -> replaced.addAll(change.removedFiles()));
           boolean schemaChanged = !schema.equals(transaction.getDefinition().getSchema());
           if (replaced.isEmpty() && !schemaChanged) {
             throw e;

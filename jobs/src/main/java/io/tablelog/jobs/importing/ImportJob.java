@@ -55,7 +55,7 @@ public final class ImportJob extends Job {
     ImportSource source = sourceSupplier.get();
     return batch == null
         ? new ImportJob(table, stores, () -> source, journalDirectory, progress)
-            .commit(deriveBatchId(source))
+            .commitBatch(deriveBatchId(source))
         : importFiles(source, batch);
   }
 
@@ -76,7 +76,7 @@ public final class ImportJob extends Job {
       List<DataFile> files = inspectFiles(source, definition, journal);
       Committed committed = table.importFiles(source.directory(), files, batch);
       journal.deleteFile();
-      return JobResult.create(committed, files, List.of(), 1);
+      return JobResult.createResult(committed, files, List.of(), 1);
     }
   }
 

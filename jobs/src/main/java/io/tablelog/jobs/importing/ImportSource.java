@@ -101,7 +101,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
       String ancestor = directory.substring(0, slash + 1);
       FileStores.StoredFile log = stores.resolveLocation(ancestor + FIRST_LOG_KEY);
       checkArgument(
-          Transfers.awaitResult(log.store().head(log.key())).isEmpty(),
+          Transfers.awaitResult(log.store().headObject(log.key())).isEmpty(),
           "%s is inside the Tablelog table at %s",
           directory,
           ancestor);
@@ -111,7 +111,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
   /** Lists each child directory concurrently when the first page shows that there are more. */
   private static List<ObjectInfo> listObjects(ObjectStore store) {
     List<ObjectInfo> objects = new ArrayList<>();
-    ListPage page = Transfers.awaitResult(store.list("", ""));
+    ListPage page = Transfers.awaitResult(store.listObjects("", ""));
     objects.addAll(page.objects());
     if (!page.truncated()) {
       return objects;
@@ -173,7 +173,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
             new Field(++lastId, column.getKey(), HivePaths.inferType(column.getValue()), true));
       }
     }
-    return TableDefinition.create(
+    return TableDefinition.createDefinition(
         hasFieldIds ? new Schema(fields) : Schema.createWithNewIds(fields),
         List.copyOf(texts.keySet()));
   }

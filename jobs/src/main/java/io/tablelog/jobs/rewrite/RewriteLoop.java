@@ -68,7 +68,7 @@ public final class RewriteLoop {
 
   private JobResult runRounds(@Nullable BatchId batch) {
     Predicate predicate = rewriter.getReadPredicate();
-    transaction.declare(predicate);
+    transaction.declareRewrite(predicate);
     pendingFiles.addAll(transaction.scanFiles(predicate));
     boolean reserved = false;
     for (int round = 1; ; round++) {
@@ -83,8 +83,8 @@ public final class RewriteLoop {
       }
       try {
         Committed committed =
-            batch == null ? transaction.commitWithoutBatchId() : transaction.commit(batch);
-        return JobResult.create(committed, addedFiles, rewritesByInput.keySet(), round);
+            batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
+        return JobResult.createResult(committed, addedFiles, rewritesByInput.keySet(), round);
       } catch (CommitConflictException e) {
         if (lastRound) {
           LOG.warn(
@@ -106,7 +106,7 @@ public final class RewriteLoop {
       return false;
     }
     reservationCount++;
-    transaction.reserve(predicate, policy.reservation());
+    transaction.reserveRows(predicate, policy.reservation());
     advanceReadVersion();
     return true;
   }
@@ -127,7 +127,7 @@ public final class RewriteLoop {
   @CanIgnoreReturnValue
   private boolean advanceReadVersion() {
     boolean affected = false;
-    for (Change change : transaction.advance()) {
+    for (Change change : transaction.advanceReadVersion()) {
       if (change
           .entry()
           .definition()

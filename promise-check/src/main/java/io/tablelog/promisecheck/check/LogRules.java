@@ -73,7 +73,8 @@ record LogRules(TableModel model, ObservedVersions observed, Violations violatio
       violations.checkRule(
           Rule.ATOMIC_COMMIT,
           entry.added().equals(List.of(commit.added()))
-              && Digest.compute(entry.removed()).equals(Digest.compute(commit.removed()))
+              && Digest.computeDigest(entry.removed())
+                  .equals(Digest.computeDigest(commit.removed()))
               && (commit.batch().equals(Batch.NONE) || commit.batch().equals(entry.batch())),
           "The entry differs from the request",
           entry,
@@ -83,7 +84,7 @@ record LogRules(TableModel model, ObservedVersions observed, Violations violatio
         List<Row> expectedRows = TableModel.selectRows(previous.rows(), readSet.range());
         violations.checkRule(
             Rule.SERIALIZABLE_READ,
-            Digest.compute(expectedRows).equals(readSet.rows()),
+            Digest.computeDigest(expectedRows).equals(readSet.rows()),
             "The rows read differ from those just before the commit",
             entry,
             origin,
@@ -102,6 +103,6 @@ record LogRules(TableModel model, ObservedVersions observed, Violations violatio
   }
 
   private static Digest computeFileDigest(Version version) {
-    return Digest.compute(version.files().getElements(Request.ALL_PARTITIONS));
+    return Digest.computeDigest(version.files().getElements(Request.ALL_PARTITIONS));
   }
 }

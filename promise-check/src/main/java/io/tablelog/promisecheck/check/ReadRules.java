@@ -79,7 +79,7 @@ final class ReadRules {
             && readSet
                 .rows()
                 .equals(
-                    Digest.compute(
+                    Digest.computeDigest(
                         TableModel.selectRows(
                             model.getVersion(readSet.version()).rows(), readSet.range()))),
         "The transaction's rows differ from its read version",
@@ -100,7 +100,7 @@ final class ReadRules {
     if (isCommitted) {
       Version version = model.getVersion(call.response().version());
       Digest expected =
-          Digest.compute(
+          Digest.computeDigest(
               (read.readsRows() ? version.rows() : version.files()).getElements(read.partition()));
       violations.checkRule(
           rule,

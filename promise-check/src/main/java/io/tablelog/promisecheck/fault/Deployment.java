@@ -45,7 +45,7 @@ public final class Deployment implements AutoCloseable {
     this.directory = directory;
     this.settings = settings;
     storage =
-        LocalCluster.start(
+        LocalCluster.startCluster(
             directory.resolve("storage"),
             new ClusterSettings(STORAGE_NODE_COUNT, 0, settings.profile()));
     admin = new SimulatorAdmin(storage.getStorageEndpoints());
@@ -141,7 +141,7 @@ public final class Deployment implements AutoCloseable {
                 "--warehouse=" + storage.getWarehouse(),
                 "--direct-fallback=" + (index % 3 != 2),
                 "--cleaner=" + (index < 2),
-                "--seed=" + Digest.compute(List.of(settings.seed() + startName)).hash(),
+                "--seed=" + Digest.computeDigest(List.of(settings.seed() + startName)).hash(),
                 "--origin-nanos=" + originNanos,
                 "--think-millis=" + settings.thinkMillis()));
     if (index % 3 != 1) {

@@ -9,7 +9,7 @@ public record Digest(long count, long hash) {
   public static final Digest EMPTY = new Digest(0, 0);
 
   /** Hashes the text form of each element. */
-  public static Digest compute(Collection<?> elements) {
+  public static Digest computeDigest(Collection<?> elements) {
     long hash = 0;
     for (Object element : elements) {
       hash += Hashing.murmur3_128().hashString(element.toString(), StandardCharsets.UTF_8).asLong();

@@ -25,9 +25,9 @@ public record LogEntry(
               entry.version,
               entry.kind,
               entry.batch,
-              Digest.compute(entry.added),
-              Digest.compute(entry.removed)));
+              Digest.computeDigest(entry.added),
+              Digest.computeDigest(entry.removed)));
     }
-    return Digest.compute(elements);
+    return Digest.computeDigest(elements);
   }
 }

@@ -40,7 +40,7 @@ record FileOperations(Session session, ParquetFiles parquetFiles) {
           () ->
               batch.equals(Batch.NONE)
                   ? append.commitWithoutBatchId()
-                  : append.commit(Conversions.toBatchId(batch)));
+                  : append.commitBatch(Conversions.toBatchId(batch)));
     }
   }
 
@@ -97,11 +97,11 @@ record FileOperations(Session session, ParquetFiles parquetFiles) {
       boolean advances = random.nextInt(4) == 0;
       for (int attempt = 1; ; attempt++) {
         if (advances && random.nextBoolean()) {
-          transaction.reserve(Conversions.toPredicate(range), Duration.ofSeconds(1));
+          transaction.reserveRows(Conversions.toPredicate(range), Duration.ofSeconds(1));
         }
         if (advances) {
           // The work is redone only if advance() reports a change, so an omitted one is exposed.
-          if (transaction.advance().isEmpty() && attempt == 1) {
+          if (transaction.advanceReadVersion().isEmpty() && attempt == 1) {
             draft = moveReadVersion(draft, transaction.getSnapshot().getVersion());
           } else {
             transaction.cancelAdditions(List.of(draft.added()));
@@ -110,7 +110,7 @@ record FileOperations(Session session, ParquetFiles parquetFiles) {
           }
         }
         BatchId batch = Conversions.toBatchId(draft.request().batch());
-        Response response = sendCommit(draft.request(), () -> transaction.commit(batch));
+        Response response = sendCommit(draft.request(), () -> transaction.commitBatch(batch));
         if (response.outcome() != Outcome.CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
           return response;
         }
@@ -140,7 +140,8 @@ record FileOperations(Session session, ParquetFiles parquetFiles) {
     DataFile addedFile = parquetFiles.writeFile(transaction.getFileAllocator(), addedRows);
     transaction.removeFiles(removedFiles);
     transaction.addFile(addedFile);
-    Digest rowsRead = Digest.compute(scannedRows.stream().filter(range::containsRow).toList());
+    Digest rowsRead =
+        Digest.computeDigest(scannedRows.stream().filter(range::containsRow).toList());
     return new Draft(
         addedFile,
         removedFiles,

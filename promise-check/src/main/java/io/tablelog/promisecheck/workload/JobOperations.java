@@ -41,7 +41,7 @@ record JobOperations(Session session) {
     rows.addAll(Workload.createRows(input));
     return runJob(
         new AppendRows(batch, rows),
-        session.engine.append(session.table, Conversions.toRowSource(rows)));
+        session.engine.appendRows(session.table, Conversions.toRowSource(rows)));
   }
 
   Response mergeRows(Random random) {
@@ -53,7 +53,7 @@ record JobOperations(Session session) {
     }
     return runJob(
         new Merge(batch, rows),
-        session.engine.merge(
+        session.engine.mergeRows(
             session.table,
             Conversions.toRowSource(rows),
             List.of("part", "id"),
@@ -72,8 +72,8 @@ record JobOperations(Session session) {
     return runJob(
         new Overwrite(batch, range, rows),
         rows.isEmpty()
-            ? session.engine.delete(session.table, condition, policy)
-            : session.engine.overwrite(
+            ? session.engine.deleteRows(session.table, condition, policy)
+            : session.engine.overwriteRows(
                 session.table, Conversions.toRowSource(rows), condition, policy));
   }
 
@@ -83,7 +83,8 @@ record JobOperations(Session session) {
         restore,
         () ->
             Conversions.toResponse(
-                session.table.restore(restore.version(), Conversions.toBatchId(restore.batch()))));
+                session.table.restoreVersion(
+                    restore.version(), Conversions.toBatchId(restore.batch()))));
   }
 
   Response alterTable(Random random) {
@@ -91,9 +92,9 @@ record JobOperations(Session session) {
     String name = "extra_" + random.nextLong(Long.MAX_VALUE);
     SchemaChange change =
         columnCount < 3 + MAX_ADDED_COLUMN_COUNT
-            ? SchemaChange.addColumn(name, Type.parse("int"))
+            ? SchemaChange.addColumn(name, Type.parseText("int"))
             : SchemaChange.setProperty("note", name);
-    return runTask(Task.ALTER, () -> session.table.alter(change));
+    return runTask(Task.ALTER, () -> session.table.alterTable(change));
   }
 
   Response compactFiles(Random random) {
@@ -105,19 +106,19 @@ record JobOperations(Session session) {
   }
 
   Response writeCheckpoint() {
-    return runTask(Task.CHECKPOINT, session.table::checkpoint);
+    return runTask(Task.CHECKPOINT, session.table::writeCheckpoint);
   }
 
   Response runCleanup(Random random) {
     CleanupOptions options = Workload.CLEANUP_OPTIONS.withFullSweep(random.nextInt(20) == 0);
-    return runTask(Task.CLEANUP, () -> session.table.cleanup(options));
+    return runTask(Task.CLEANUP, () -> session.table.runCleanup(options));
   }
 
   Response verifyTable() {
     return runTask(
         Task.VERIFY,
         () -> {
-          Verification verification = session.table.verify();
+          Verification verification = session.table.verifyTable();
           Preconditions.checkState(verification.isValid(), "%s", verification);
         });
   }
@@ -134,7 +135,7 @@ record JobOperations(Session session) {
   private Response runJob(Write request, Job job) {
     Supplier<Response> commit =
         () -> {
-          JobResult result = job.commit(Conversions.toBatchId(request.batch()));
+          JobResult result = job.commitBatch(Conversions.toBatchId(request.batch()));
           return Response.createCommitted(result.version(), result.duplicate());
         };
     Response response = session.recordCall(request, commit);
@@ -148,6 +149,6 @@ record JobOperations(Session session) {
   }
 
   private static Random createInputRandom(Batch batch) {
-    return new Random(Digest.compute(List.of(batch)).hash());
+    return new Random(Digest.computeDigest(List.of(batch)).hash());
   }
 }

@@ -34,7 +34,8 @@ record ReadOperations(Session session, Supplier<Catalog> catalogOpener) {
         () -> {
           ScanPlan plan = createPlan(read);
           return Response.createResult(
-              plan.snapshot().getVersion(), Digest.compute(Conversions.toFileRefs(plan.files())));
+              plan.snapshot().getVersion(),
+              Digest.computeDigest(Conversions.toFileRefs(plan.files())));
         });
   }
 
@@ -114,14 +115,15 @@ record ReadOperations(Session session, Supplier<Catalog> catalogOpener) {
         read,
         () -> {
           try (QueryResult result =
-              session.engine.query(session.catalog, sql, table -> getSnapshot(read))) {
+              session.engine.runQuery(session.catalog, sql, table -> getSnapshot(read))) {
             List<Row> rows = new ArrayList<>();
             for (List<@Nullable Object> values : result) {
               rows.add(
                   new Row(
                       (int) toLong(values.get(0)), toLong(values.get(1)), toLong(values.get(2))));
             }
-            return Response.createResult(result.getScans().get(0).version(), Digest.compute(rows));
+            return Response.createResult(
+                result.getScans().get(0).version(), Digest.computeDigest(rows));
           }
         });
   }

@@ -12,7 +12,7 @@ import java.util.Random;
 public final class Workload {
   public static final String TABLE_NAME = "audit";
   public static final TableDefinition DEFINITION =
-      TableDefinition.parse("part int, id bigint, val bigint", "part");
+      TableDefinition.parseText("part int, id bigint, val bigint", "part");
   public static final Duration RETENTION = Duration.ofSeconds(3);
   public static final Duration LEASE_TIMEOUT = Duration.ofSeconds(6);
   public static final CleanupOptions CLEANUP_OPTIONS =

@@ -140,7 +140,7 @@ final class ExampleHistory {
 
   static ReadSet createReadSet(long version, int partition, List<Row> rows, double beginSeconds) {
     return new ReadSet(
-        version, new RowRange(partition, 0, 9), Digest.compute(rows), toNanos(beginSeconds));
+        version, new RowRange(partition, 0, 9), Digest.computeDigest(rows), toNanos(beginSeconds));
   }
 
   /** A stale plan allows one second. */
@@ -154,7 +154,7 @@ final class ExampleHistory {
   }
 
   static Response createResult(long version, Object... elements) {
-    return Response.createResult(version, Digest.compute(List.of(elements)));
+    return Response.createResult(version, Digest.computeDigest(List.of(elements)));
   }
 
   static long toNanos(double seconds) {

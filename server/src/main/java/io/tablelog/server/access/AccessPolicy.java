@@ -57,7 +57,7 @@ public final class AccessPolicy {
           grant.principal());
       grant.rights().keySet().stream()
           .filter(table -> !table.equals(Caller.ALL_TABLES))
-          .forEach(TableNames::validate);
+          .forEach(TableNames::validateName);
       checkArgument(
           callers.put(grant.tokenSha256(), new Caller(grant.principal(), grant.rights())) == null,
           "The token of principal %s is listed twice",
@@ -91,7 +91,7 @@ public final class AccessPolicy {
   }
 
   /** Returns the holder of {@code token}, or empty if the token is missing or unknown. */
-  public Optional<Caller> authenticate(@Nullable String token) {
+  public Optional<Caller> authenticateToken(@Nullable String token) {
     if (callersByHash == null) {
       return Optional.of(Caller.ANONYMOUS);
     }

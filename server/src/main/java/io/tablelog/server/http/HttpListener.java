@@ -146,7 +146,7 @@ public final class HttpListener {
     Optional<Caller> caller =
         policy
             .get()
-            .authenticate(parseToken(exchange.getRequestHeaders().getFirst("Authorization")));
+            .authenticateToken(parseToken(exchange.getRequestHeaders().getFirst("Authorization")));
     if (isForeignHost(exchange)) {
       sendResponse(
           exchange,
@@ -171,7 +171,7 @@ public final class HttpListener {
           CompletableFuture.completedFuture(caller.get())
               .thenComposeAsync(
                   known -> callEndpoint(exchange, mount.endpoint(), known), mount.threads())
-              .exceptionally(failure -> describeFailure(Futures.unwrap(failure)))
+              .exceptionally(failure -> describeFailure(Futures.unwrapFailure(failure)))
               .thenAcceptAsync(response -> sendResponse(exchange, response), mount.threads())
               .whenComplete((result, failure) -> mount.permits().release());
     }

@@ -82,11 +82,11 @@ final class ExportBuilder {
             .setPredicate(BoundPredicate.ALWAYS_TRUE.toProto());
     ByteString token = ByteString.EMPTY;
     do {
-      ReadResponse page = engine.read(request.setResumeToken(token).build()).join();
-      addManifest(() -> Manifest.write(FileList.fromBytes(page.getFiles()), layout, files));
+      ReadResponse page = engine.readSnapshot(request.setResumeToken(token).build()).join();
+      addManifest(() -> Manifest.writeManifest(FileList.fromBytes(page.getFiles()), layout, files));
       token = page.getResumeToken();
     } while (!token.isEmpty());
-    return finish(List.of());
+    return finishExport(List.of());
   }
 
   /**
@@ -119,12 +119,12 @@ final class ExportBuilder {
     }
     if (added.size() < MAX_RECENT_FILE_COUNT) {
       // The copy keeps the decoded pages, which the files are views of, from staying in memory.
-      return finish(FileList.of(added));
+      return finishExport(FileList.of(added));
     }
     for (List<DataFile> group : Lists.partition(List.copyOf(added), MAX_MANIFEST_FILE_COUNT)) {
-      addManifest(() -> Manifest.write(group, layout, files));
+      addManifest(() -> Manifest.writeManifest(group, layout, files));
     }
-    return finish(List.of());
+    return finishExport(List.of());
   }
 
   /** Returns false if too many files changed. */
@@ -155,7 +155,7 @@ final class ExportBuilder {
   }
 
   private Iterable<DataFile> loadFiles(FileSet set) {
-    return Iterables.concat(FileSets.load(set, engine.getParts(), part -> true).join());
+    return Iterables.concat(FileSets.loadFiles(set, engine.getParts(), part -> true).join());
   }
 
   private void addManifest(Supplier<Manifest> writer) {
@@ -165,12 +165,12 @@ final class ExportBuilder {
     pendingManifests.add(CompletableFuture.supplyAsync(writer, encoders));
   }
 
-  private Export finish(List<DataFile> recentFiles) {
+  private Export finishExport(List<DataFile> recentFiles) {
     pendingManifests.forEach(manifest -> fullManifests.add(manifest.join()));
     fullManifests.removeIf(manifest -> manifest.getFileCount() == 0);
     List<Manifest> manifests = new ArrayList<>(fullManifests);
     if (!recentFiles.isEmpty()) {
-      manifests.add(Manifest.write(recentFiles, layout, files));
+      manifests.add(Manifest.writeManifest(recentFiles, layout, files));
     }
     long fileCount = manifests.stream().mapToLong(Manifest::getFileCount).sum();
     checkState(
@@ -182,7 +182,7 @@ final class ExportBuilder {
     TableHeader header =
         engine.runAtVersion(version.getVersion(), state -> completedFuture(state.header())).join();
     TableMetadata metadata =
-        SnapshotWriter.write(
+        SnapshotWriter.writeSnapshot(
             version,
             header.getImportLocationsCount() > 0,
             engine.getStore().getLocation(""),

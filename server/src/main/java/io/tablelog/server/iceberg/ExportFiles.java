@@ -41,17 +41,17 @@ final class ExportFiles implements FileIO {
   }
 
   /** Starts a write, which {@link #awaitWrites} completes. Blocks while too many are pending. */
-  void write(String location, byte[] bytes) {
+  void writeFile(String location, byte[] bytes) {
     writePermits.acquireUninterruptibly();
     writes.add(
-        Futures.call(() -> store.put(getKey(location), bytes))
+        Futures.callOperation(() -> store.putObject(getKey(location), bytes))
             .whenComplete((result, failure) -> writePermits.release()));
   }
 
   /** Also writes the files that Iceberg created through {@link #newOutputFile}. */
   void awaitWrites() {
-    createdByIceberg.forEach(file -> write(file.location(), file.toByteArray()));
-    Futures.collect(List.copyOf(writes)).join();
+    createdByIceberg.forEach(file -> writeFile(file.location(), file.toByteArray()));
+    Futures.collectResults(List.copyOf(writes)).join();
   }
 
   @Override
@@ -64,7 +64,7 @@ final class ExportFiles implements FileIO {
     String key = getKey(location);
     return new InMemoryInputFile(
         location,
-        store.get(key).join().orElseThrow(() -> new ObjectNotFoundException(key)).bytes());
+        store.getObject(key).join().orElseThrow(() -> new ObjectNotFoundException(key)).bytes());
   }
 
   @Override

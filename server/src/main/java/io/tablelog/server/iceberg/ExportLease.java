@@ -74,7 +74,7 @@ final class ExportLease {
   }
 
   /** Starts to close a lease whose objects no client has seen. If that fails, it expires. */
-  void release() {
+  void releaseLease() {
     var unused =
         commitRecord(LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(id)));
   }

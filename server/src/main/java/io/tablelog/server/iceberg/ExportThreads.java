@@ -17,7 +17,7 @@ record ExportThreads(
     implements AutoCloseable {
   private static final int MAX_CONCURRENT_EXPORT_COUNT = 32;
 
-  static ExportThreads create() {
+  static ExportThreads createExecutor() {
     return new ExportThreads(
         createPool("update", MAX_CONCURRENT_EXPORT_COUNT),
         createPool("encoder", Math.max(1, Runtime.getRuntime().availableProcessors() / 2)),

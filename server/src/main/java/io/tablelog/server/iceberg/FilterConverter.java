@@ -30,7 +30,7 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
     this.caseSensitive = caseSensitive;
   }
 
-  static Predicate convert(Expression filter, Schema schema, boolean caseSensitive) {
+  static Predicate convertFilter(Expression filter, Schema schema, boolean caseSensitive) {
     return ExpressionVisitors.visit(
         Expressions.rewriteNot(filter), new FilterConverter(schema, caseSensitive));
   }

@@ -56,7 +56,7 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   private final RequestGate gate;
   private final LoadingCache<String, TableExporter> exporters;
 
-  private final ExportThreads threads = ExportThreads.create();
+  private final ExportThreads threads = ExportThreads.createExecutor();
   private final ScanPlanner planner = new ScanPlanner();
 
   public IcebergEndpoint(
@@ -74,8 +74,8 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
 
   @Override
   public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
-    return Futures.recover(
-        Futures.call(() -> routeRequest(request)),
+    return Futures.recoverFailure(
+        Futures.callOperation(() -> routeRequest(request)),
         NoSuchTableException.class,
         missing ->
             completedFuture(
@@ -148,7 +148,7 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
 
   private HttpResponse serveTable(HttpRequest request, String table, String action) {
     return switch (action) {
-      case "HEAD" -> exists(table).join() ? NO_CONTENT : HttpResponse.ofText(404, "");
+      case "HEAD" -> hasTable(table).join() ? NO_CONTENT : HttpResponse.ofText(404, "");
       case "POST/plan" -> wrapJson(planner.planScan(pool.getEngine(table), request.body()));
       case "POST/tasks" -> wrapJson(planner.fetchTasks(pool.getEngine(table), request.body()));
       case "POST/metrics" -> NO_CONTENT;
@@ -163,7 +163,7 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
             .filter(name -> TableNames.isValid(name) && caller.hasRight(name, Right.READ))
             .toList();
     List<Boolean> existence =
-        Futures.mapConcurrently(names, LISTING_CONCURRENCY, this::exists).join();
+        Futures.mapConcurrently(names, LISTING_CONCURRENCY, this::hasTable).join();
     return IntStream.range(0, names.size())
         .filter(existence::get)
         .mapToObj(
@@ -172,7 +172,7 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
         .toList();
   }
 
-  private CompletableFuture<Boolean> exists(String table) {
+  private CompletableFuture<Boolean> hasTable(String table) {
     return pool.getEngine(table)
         .confirmHead()
         .thenApply(state -> state.getHeader().hasDefinition());

@@ -29,7 +29,8 @@ record Manifest(ManifestFile file, long[] locationHashes) {
   private static final Map<String, String> WRITER_PROPERTIES =
       Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
 
-  static Manifest write(Collection<DataFile> dataFiles, IcebergLayout layout, ExportFiles files) {
+  static Manifest writeManifest(
+      Collection<DataFile> dataFiles, IcebergLayout layout, ExportFiles files) {
     return writeEntries(
         Iterables.transform(dataFiles, layout.createFileConverter()::apply), layout, files);
   }
@@ -75,7 +76,7 @@ record Manifest(ManifestFile file, long[] locationHashes) {
     }
     Manifest manifest = new Manifest(writer.toManifestFile(), hashes.build().sorted().toArray());
     if (manifest.getFileCount() > 0) {
-      files.write(output.location(), output.toByteArray());
+      files.writeFile(output.location(), output.toByteArray());
     }
     return manifest;
   }

@@ -70,7 +70,7 @@ final class ScanPlanner {
     if (scan.hasNonNull(SNAPSHOT_ID)) {
       request.setVersion(JsonUtil.getLong(SNAPSHOT_ID, scan));
     }
-    ReadResponse version = engine.read(request.build()).join();
+    ReadResponse version = engine.readSnapshot(request.build()).join();
     TableExporter.requireTable(engine.getName(), version.getExists());
     IcebergLayout layout =
         new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
@@ -80,13 +80,13 @@ final class ScanPlanner {
         .setResumeToken(
             ByteString.copyFrom(Base64.getDecoder().decode(scan.path(RESUME_TOKEN).asText())))
         .setPredicate(
-            FilterConverter.convert(
+            FilterConverter.convertFilter(
                     ExpressionParser.fromJson(filter.toString()),
                     layout.getSchema(),
                     scan.path("case-sensitive").asBoolean(true))
-                .bind(layout.getDefinition().getSchema())
+                .bindToSchema(layout.getDefinition().getSchema())
                 .toProto());
-    ReadResponse page = engine.read(request.build()).join();
+    ReadResponse page = engine.readSnapshot(request.build()).join();
     scan.put(SNAPSHOT_ID, version.getVersion());
     permits.acquireUninterruptibly();
     ByteArrayOutputStream output = new ByteArrayOutputStream();

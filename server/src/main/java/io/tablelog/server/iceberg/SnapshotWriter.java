@@ -30,7 +30,7 @@ final class SnapshotWriter implements TableOperations {
   }
 
   /** Returns the metadata of {@code version}, whose number is the snapshot id. */
-  static TableMetadata write(
+  static TableMetadata writeSnapshot(
       ReadResponse version,
       boolean hasImports,
       String tableLocation,
@@ -47,7 +47,7 @@ final class SnapshotWriter implements TableOperations {
     append.commit();
     String location = files.allocateLocation(".metadata.json");
     String json = TableMetadataParser.toJson(writer.metadata);
-    files.write(location, json.getBytes(UTF_8));
+    files.writeFile(location, json.getBytes(UTF_8));
     return TableMetadataParser.fromJson(location, json);
   }
 

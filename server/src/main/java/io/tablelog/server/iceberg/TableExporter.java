@@ -150,13 +150,13 @@ final class TableExporter {
           Duration.ofNanos(leaseNanos).toMillis());
       return export;
     } catch (RuntimeException failure) {
-      lease.release();
+      lease.releaseLease();
       throw failure;
     }
   }
 
   private ReadResponse readVersion(ReadRequest.Builder request) {
-    ReadResponse version = getEngine().read(request.build()).join();
+    ReadResponse version = getEngine().readSnapshot(request.build()).join();
     requireTable(table, version.getExists());
     return version;
   }

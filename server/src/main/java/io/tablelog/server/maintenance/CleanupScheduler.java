@@ -86,7 +86,7 @@ public final class CleanupScheduler implements AutoCloseable {
     this.metrics = metrics;
     this.listedHour = getEpochHour();
     this.task =
-        PeriodicTask.start(
+        PeriodicTask.startTask(
             scheduler,
             Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL),
             this::startDuePasses);
@@ -125,7 +125,7 @@ public final class CleanupScheduler implements AutoCloseable {
     long hour = getEpochHour();
     if (hour != listedHour) {
       listedHour = hour;
-      Futures.observe(
+      Futures.observeOutcome(
           pool.getStore().listDirectories(""),
           names -> requestDailyPasses(names, hour),
           failure -> LOG.warn("Cannot list the warehouse for the daily cleanup", failure));
@@ -185,7 +185,7 @@ public final class CleanupScheduler implements AutoCloseable {
     table.startedNanos = nowNanos;
     runningCount++;
     TableEngine engine = pool.getEngine(name);
-    Futures.observe(
+    Futures.observeOutcome(
         engine
             .confirmHead()
             .thenComposeAsync(

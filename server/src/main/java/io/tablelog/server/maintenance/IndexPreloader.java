@@ -48,7 +48,7 @@ public final class IndexPreloader {
                 failure -> {
                   LOG.atWarn()
                       .addKeyValue("table", engine.getName())
-                      .addKeyValue("error", Futures.unwrap(failure))
+                      .addKeyValue("error", Futures.unwrapFailure(failure))
                       .log("The file index was not preloaded");
                   return null;
                 });

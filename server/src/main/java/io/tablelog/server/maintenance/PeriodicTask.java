@@ -23,7 +23,7 @@ public final class PeriodicTask implements AutoCloseable {
   }
 
   /** Runs {@code task} after each {@code interval}. */
-  public static PeriodicTask start(Scheduler scheduler, Duration interval, Runnable task) {
+  public static PeriodicTask startTask(Scheduler scheduler, Duration interval, Runnable task) {
     PeriodicTask periodic = new PeriodicTask(scheduler, interval, task);
     periodic.scheduleRun();
     return periodic;
@@ -33,13 +33,13 @@ public final class PeriodicTask implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     if (nextRun != null) {
-      nextRun.cancel();
+      nextRun.cancelTask();
     }
   }
 
   private synchronized void scheduleRun() {
     if (!closed) {
-      nextRun = scheduler.schedule(interval, this::runTask);
+      nextRun = scheduler.scheduleTask(interval, this::runTask);
     }
   }
 

@@ -51,8 +51,8 @@ public final class Standby implements AutoCloseable {
     this.peers = peers;
     this.tasks =
         List.of(
-            PeriodicTask.start(scheduler, ANNOUNCE_INTERVAL, this::announceActiveTables),
-            PeriodicTask.start(scheduler, POLL_INTERVAL, this::pollFollowedTables));
+            PeriodicTask.startTask(scheduler, ANNOUNCE_INTERVAL, this::announceActiveTables),
+            PeriodicTask.startTask(scheduler, POLL_INTERVAL, this::pollFollowedTables));
   }
 
   /** Follows {@code table} for a few seconds from now. */
@@ -92,8 +92,8 @@ public final class Standby implements AutoCloseable {
   private void requestFollower(String table, Iterator<String> candidates) {
     if (candidates.hasNext()) {
       String peer = candidates.next();
-      Futures.observe(
-          Futures.call(() -> requireNonNull(peers.get(peer)).follow(table)),
+      Futures.observeOutcome(
+          Futures.callOperation(() -> requireNonNull(peers.get(peer)).followTable(table)),
           unused -> {},
           failure -> {
             LOG.debug("Server {} does not follow table {}", peer, table, failure);

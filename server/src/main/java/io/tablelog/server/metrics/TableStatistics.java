@@ -58,7 +58,7 @@ public final class TableStatistics {
     }
   }
 
-  public synchronized Summary summarize() {
+  public synchronized Summary summarizeStatistics() {
     double nowSeconds = scheduler.getNanoTime() / 1e9;
     long oldestSecond = (long) nowSeconds - RATE_WINDOW_SECONDS + 1;
     long recentCount =

@@ -32,7 +32,7 @@ public final class RecordCommitter {
   /** Commits {@code record}, which may be applied twice if the committer does not answer. */
   public CompletableFuture<CommitResponse> commitRecord(String table, LogRecord.Builder record) {
     CommitRequest request = CommitRequest.newBuilder().setTable(table).setRecord(record).build();
-    return pool.commit(request.toBuilder().setAcceptsRedirect(true).build())
+    return pool.submitCommit(request.toBuilder().setAcceptsRedirect(true).build())
         .thenCompose(
             response ->
                 response.hasRedirectAddress()
@@ -43,9 +43,9 @@ public final class RecordCommitter {
   private CompletableFuture<CommitResponse> commitThrough(String address, CommitRequest request) {
     TableService peer = peers.get(address);
     if (peer == null) {
-      return pool.commit(request);
+      return pool.submitCommit(request);
     }
-    return Futures.call(() -> peer.commit(request))
+    return Futures.callOperation(() -> peer.submitCommit(request))
         .orTimeout(PEER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionallyCompose(
             failure -> {
@@ -53,8 +53,8 @@ public final class RecordCommitter {
                   "Committing to table={} directly, because committer={} failed: {}",
                   request.getTable(),
                   address,
-                  Futures.unwrap(failure).toString());
-              return pool.commit(request);
+                  Futures.unwrapFailure(failure).toString());
+              return pool.submitCommit(request);
             });
   }
 }

@@ -88,7 +88,7 @@ public final class RequestGate {
   public void checkAdmission(Caller caller, String table, Right right) {
     checkOpen();
     try {
-      TableNames.validate(table);
+      TableNames.validateName(table);
     } catch (IllegalArgumentException invalid) {
       throw new ServiceException(Code.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
     }
@@ -121,7 +121,7 @@ public final class RequestGate {
   }
 
   private ServiceException reportFailure(String method, Throwable wrapped) {
-    Throwable cause = Futures.unwrap(wrapped);
+    Throwable cause = Futures.unwrapFailure(wrapped);
     ServiceException failure =
         cause instanceof ServiceException known
             ? known
@@ -146,7 +146,7 @@ public final class RequestGate {
     }
 
     @Override
-    public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
       return serveRequest(
           "commit",
           request.getTable(),
@@ -155,7 +155,7 @@ public final class RequestGate {
           () ->
               request.getRecord().hasEntry()
                   ? commitEntry(stampPrincipal(request))
-                  : engines.commit(request));
+                  : engines.submitCommit(request));
     }
 
     @Override
@@ -169,7 +169,7 @@ public final class RequestGate {
     }
 
     @Override
-    public CompletableFuture<ReadResponse> read(ReadRequest request) {
+    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
       return serveRequest(
           "read",
           request.getTable(),
@@ -177,7 +177,7 @@ public final class RequestGate {
           pendingReadCount,
           () ->
               engines
-                  .read(request)
+                  .readSnapshot(request)
                   .thenApply(
                       response -> {
                         if (request.hasPredicate()) {
@@ -209,7 +209,7 @@ public final class RequestGate {
     private CompletableFuture<CommitResponse> commitEntry(CommitRequest request) {
       long startNanos = scheduler.getNanoTime();
       return engines
-          .commit(request)
+          .submitCommit(request)
           .thenApply(
               response -> {
                 metrics.recordEntry(
@@ -228,7 +228,7 @@ public final class RequestGate {
         AtomicInteger pendingCount,
         Supplier<CompletableFuture<R>> call) {
       long startNanos = scheduler.getNanoTime();
-      return Futures.call(
+      return Futures.callOperation(
               () -> {
                 if (pendingCount.incrementAndGet() > limits.maxPendingCount()) {
                   throw new ServiceException(

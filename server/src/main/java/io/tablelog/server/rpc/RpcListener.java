@@ -92,14 +92,16 @@ public final class RpcListener {
         ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
             .addMethod(
                 TablesGrpc.getCommitMethod(),
-                requireCaller((caller, request) -> gate.createService(caller).commit(request)))
+                requireCaller(
+                    (caller, request) -> gate.createService(caller).submitCommit(request)))
             .addMethod(
                 TablesGrpc.getCheckConflictsMethod(),
                 requireCaller(
                     (caller, request) -> gate.createService(caller).checkConflicts(request)))
             .addMethod(
                 TablesGrpc.getReadMethod(),
-                requireCaller((caller, request) -> gate.createService(caller).read(request)))
+                requireCaller(
+                    (caller, request) -> gate.createService(caller).readSnapshot(request)))
             .addMethod(
                 TablesGrpc.getReadChangesMethod(),
                 requireCaller((caller, request) -> gate.createService(caller).readChanges(request)))
@@ -141,7 +143,7 @@ public final class RpcListener {
       Optional<Caller> caller =
           policy
               .get()
-              .authenticate(
+              .authenticateToken(
                   header != null && header.startsWith(Wire.BEARER_PREFIX)
                       ? header.substring(Wire.BEARER_PREFIX.length())
                       : null);

@@ -55,14 +55,14 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
       return;
     }
     var unused =
-        Futures.call(() -> handler.apply(request))
+        Futures.callOperation(() -> handler.apply(request))
             .whenComplete(
                 (response, failure) -> {
                   if (failure == null) {
                     sendResponse(response);
                   } else {
                     sendFailure(
-                        Futures.unwrap(failure) instanceof ServiceException known
+                        Futures.unwrapFailure(failure) instanceof ServiceException known
                             ? known
                             : new ServiceException(
                                 ServiceException.Code.INTERNAL, failure.toString()));

@@ -168,7 +168,7 @@ public final class StatusEndpoint implements HttpEndpoint {
         state.getVersion(),
         header.getFileCount(),
         state.position().writerAddress(),
-        metrics.getStatistics(name).summarize(),
+        metrics.getStatistics(name).summarizeStatistics(),
         computeCheckpointLag(state),
         cleanupLag,
         Math.max(header.getIncarnation(), header.getRetention().getVersion()),

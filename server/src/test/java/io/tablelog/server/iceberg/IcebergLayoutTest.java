@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** The conversions whose errors would make an Iceberg reader return other rows. */
 final class IcebergLayoutTest {
   private static final TableDefinition DEFINITION =
-      TableDefinition.parse("part int, x double, seen timestamp", "part");
+      TableDefinition.parseText("part int, x double, seen timestamp", "part");
 
   private final IcebergLayout layout = createLayout(DEFINITION);
 
@@ -61,7 +61,7 @@ final class IcebergLayoutTest {
 
     assertThat(layout.createProperties(true)).containsEntry(key, "false");
     assertThat(layout.createProperties(false)).doesNotContainKey(key);
-    assertThat(createLayout(TableDefinition.parse("id int")).createProperties(true))
+    assertThat(createLayout(TableDefinition.parseText("id int")).createProperties(true))
         .doesNotContainKey(key);
   }
 
@@ -85,7 +85,7 @@ final class IcebergLayoutTest {
   }
 
   private Predicate convertFilter(Expression filter) {
-    return FilterConverter.convert(filter, layout.getSchema(), false);
+    return FilterConverter.convertFilter(filter, layout.getSchema(), false);
   }
 
   private boolean mayMatch(DataFile file, Expression filter) {

@@ -61,9 +61,9 @@ final class TableExporterTest {
       Reflection.newProxy(
           ObjectStore.class,
           (proxy, method, arguments) ->
-              method.getName().equals("put") && arguments[0].toString().endsWith(".avro")
+              method.getName().equals("putObject") && arguments[0].toString().endsWith(".avro")
                   ? manifestGate.thenCompose(
-                      unused -> store.put((String) arguments[0], (byte[]) arguments[1]))
+                      unused -> store.putObject((String) arguments[0], (byte[]) arguments[1]))
                   : method.invoke(store, arguments));
   private final EnginePool pool =
       new EnginePool(gatedStore, scheduler, EngineSettings.createDefault());
@@ -78,7 +78,7 @@ final class TableExporterTest {
           .setEnvironment(Map.of())
           .setScheduler(scheduler)
           .build();
-  private final Table table = catalog.createTable(TABLE, TableDefinition.parse("id bigint"));
+  private final Table table = catalog.createTable(TABLE, TableDefinition.parseText("id bigint"));
 
   @AfterEach
   void closeResources() {
@@ -110,11 +110,11 @@ final class TableExporterTest {
     appendFile();
 
     advanceClock(60);
-    assertThat(table.cleanup(CLEANUP).oldestRetainedVersion()).isLessThanOrEqualTo(1);
+    assertThat(table.runCleanup(CLEANUP).oldestRetainedVersion()).isLessThanOrEqualTo(1);
     assertThat(isStored(export)).isTrue();
 
     advanceClock(4);
-    assertThat(table.cleanup(CLEANUP).oldestRetainedVersion()).isEqualTo(2);
+    assertThat(table.runCleanup(CLEANUP).oldestRetainedVersion()).isEqualTo(2);
     assertThat(isStored(export)).isFalse();
     assertThat(isStored(loadTable())).isTrue();
   }
@@ -126,7 +126,7 @@ final class TableExporterTest {
       advanceClock(11);
       long version = appendFile();
       Export export = loadTable();
-      table.cleanup(CLEANUP);
+      table.runCleanup(CLEANUP);
 
       assertThat(export.version().getVersion()).isEqualTo(version);
       assertThat(isStored(export)).isTrue();
@@ -144,7 +144,7 @@ final class TableExporterTest {
     for (int step = 0; step < 30; step++) {
       assertThat(isStored(loadTable())).isTrue();
       advanceClock(11);
-      table.cleanup(CLEANUP);
+      table.runCleanup(CLEANUP);
     }
 
     assertThat(listExportLeases())
@@ -154,10 +154,10 @@ final class TableExporterTest {
 
   @Test
   void keepsTheLeaseWhenASchemaChangeNeedsAFullExport() {
-    table.alter(SchemaChange.addColumn("n", PrimitiveType.INT));
+    table.alterTable(SchemaChange.addColumn("n", PrimitiveType.INT));
     appendFile();
     Export narrow = loadTable();
-    table.alter(SchemaChange.widenColumn("n", PrimitiveType.BIGINT));
+    table.alterTable(SchemaChange.widenColumn("n", PrimitiveType.BIGINT));
     Export wide = loadTable();
 
     assertThat(wide.lease()).isSameAs(narrow.lease());
@@ -225,6 +225,6 @@ final class TableExporterTest {
             .tableMetadata()
             .currentSnapshot()
             .manifestListLocation();
-    return store.head(location.substring(store.getLocation("").length())).join().isPresent();
+    return store.headObject(location.substring(store.getLocation("").length())).join().isPresent();
   }
 }

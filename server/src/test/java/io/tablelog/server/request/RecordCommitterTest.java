@@ -46,7 +46,7 @@ final class RecordCommitterTest {
             .setEnvironment(Map.of())
             .setScheduler(scheduler)
             .build()) {
-      catalog.createTable(TABLE, TableDefinition.parse("id bigint"));
+      catalog.createTable(TABLE, TableDefinition.parseText("id bigint"));
     }
     assertThat(commitAndGetWriter(committer, Map.of())).isEqualTo("committer:1");
   }

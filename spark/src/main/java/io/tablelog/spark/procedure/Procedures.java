@@ -118,7 +118,7 @@ public final class Procedures {
 
   private static Result importFiles(Warehouse warehouse, Arguments arguments) {
     return arguments.commitJob(
-        SparkImportJob.create(
+        SparkImportJob.createJob(
             warehouse, arguments.getText("table"), arguments.getText("location")));
   }
 }

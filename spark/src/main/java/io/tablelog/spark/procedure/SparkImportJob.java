@@ -41,7 +41,7 @@ final class SparkImportJob extends Job {
   }
 
   /** Creates the job, and also the table if it does not exist. */
-  static SparkImportJob create(Warehouse warehouse, String tableName, String location) {
+  static SparkImportJob createJob(Warehouse warehouse, String tableName, String location) {
     FileStores stores = warehouse.getStorage().getStores();
     Supplier<ImportSource> listSource =
         Suppliers.memoize(() -> ImportSource.listDirectory(stores, location));
@@ -61,7 +61,7 @@ final class SparkImportJob extends Job {
         batch == null
             ? table.importFiles(source.directory(), files)
             : table.importFiles(source.directory(), files, batch);
-    return JobResult.create(committed, files, List.of(), 1);
+    return JobResult.createResult(committed, files, List.of(), 1);
   }
 
   private static List<DataFile> inspectFiles(

@@ -54,7 +54,7 @@ record SqlProcedure(
       Map<String, String> options = new HashMap<>();
       values.forEach((parameter, value) -> options.put(parameter.replace('_', '-'), value));
       JobResult result =
-          BatchIds.takeBatchId(options).map(job::commit).orElseGet(job::commitWithoutBatchId);
+          BatchIds.takeBatchId(options).map(job::commitBatch).orElseGet(job::commitWithoutBatchId);
       return new Result(
           "version BIGINT, duplicate BOOLEAN, added_file_count BIGINT, removed_file_count BIGINT, round_count INT",
           result.version(),

@@ -27,7 +27,7 @@ record FileReaderFactory(
     TableFiles table, StructType readSchema, VectorizedFileReader.Request request)
     implements PartitionReaderFactory {
 
-  static FileReaderFactory create(
+  static FileReaderFactory createFactory(
       TableVersion version, StructType readSchema, List<Filter> filters) {
     TableDefinition definition = version.getDefinition();
     StructType storedColumns =

@@ -101,6 +101,6 @@ public abstract class FileScan
   }
 
   FileReaderFactory createFactory() {
-    return FileReaderFactory.create(version, readSchema, rowGroupFilters);
+    return FileReaderFactory.createFactory(version, readSchema, rowGroupFilters);
   }
 }

@@ -70,7 +70,8 @@ public final class QueryScan extends FileScan {
   @Override
   public void filter(Predicate[] conjuncts) {
     Schema schema = getVersion().getSchema();
-    retainFiles(SparkPredicates.convertConservatively(schema, conjuncts).bind(schema)::mayMatch);
+    retainFiles(
+        SparkPredicates.convertConservatively(schema, conjuncts).bindToSchema(schema)::mayMatch);
   }
 
   @Override

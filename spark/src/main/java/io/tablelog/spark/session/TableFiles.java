@@ -13,6 +13,6 @@ public record TableFiles(StorageAccess storage, String location, TableDefinition
     implements Serializable {
   /** Returns the absolute path or URI of a data file, given its path in the log. */
   public String getLocation(String path) {
-    return Upload.parse(path).isPresent() ? location + "/" + path : path;
+    return Upload.parseKey(path).isPresent() ? location + "/" + path : path;
   }
 }

@@ -34,7 +34,7 @@ public final class Warehouse {
     this.storage = storage;
   }
 
-  static Warehouse open(
+  static Warehouse openWarehouse(
       String catalogName, CaseInsensitiveStringMap options, String applicationId) {
     Map<String, String> overrides = new HashMap<>();
     options.forEach(

@@ -43,7 +43,7 @@ public final class CopyOnWriteOperation implements RowLevelOperation {
             predicate ->
                 Iterables.all(
                     target.snapshot().iterateFiles(predicate),
-                    predicate.bind(target.getSchema())::mustMatch))
+                    predicate.bindToSchema(target.getSchema())::mustMatch))
         .isPresent();
   }
 

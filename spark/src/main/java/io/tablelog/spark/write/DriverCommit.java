@@ -43,7 +43,7 @@ final class DriverCommit {
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
     write.setOperation(operation);
     if (replacement != null && write instanceof Transaction transaction) {
-      transaction.declare(replacement.getScope());
+      transaction.declareRewrite(replacement.getScope());
     }
   }
 
@@ -74,7 +74,7 @@ final class DriverCommit {
     write.addFiles(files);
     if (!files.isEmpty() || !removedFiles.isEmpty() || batch.isPresent()) {
       Committed committed =
-          batch.isPresent() ? write.commit(batch.get()) : write.commitWithoutBatchId();
+          batch.isPresent() ? write.commitBatch(batch.get()) : write.commitWithoutBatchId();
       LOG.info(
           "Table {} has batch {} in version={}, duplicate={}",
           target.table().getName(),

@@ -34,7 +34,7 @@ interface Replacement {
 
     @Override
     public List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles) {
-      BoundPredicate bound = predicate.bind(transaction.getDefinition().getSchema());
+      BoundPredicate bound = predicate.bindToSchema(transaction.getDefinition().getSchema());
       List<DataFile> files = transaction.scanFiles(predicate);
       for (DataFile file : files) {
         checkArgument(

@@ -82,7 +82,7 @@ public final class TaskWriter implements DataWriter<InternalRow> {
         for (int index = 0; index < partitionFields.size(); index++) {
           Field field = partitionFields.get(index);
           partition =
-              partition.append(
+              partition.appendValue(
                   field.id(),
                   SparkValues.fromInternal(field.type(), partitionColumns.get(index).eval(row)));
         }

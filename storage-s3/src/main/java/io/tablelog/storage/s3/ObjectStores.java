@@ -14,8 +14,8 @@ public final class ObjectStores {
   private ObjectStores() {}
 
   /** Opens {@code location} with the S3 settings of this process's environment. */
-  public static ObjectStore open(String location) {
-    return open(location, System.getenv());
+  public static ObjectStore openStore(String location) {
+    return openStore(location, System.getenv());
   }
 
   /**
@@ -25,7 +25,7 @@ public final class ObjectStores {
    * @param environment the variables for {@link S3Settings#fromEnvironment}
    * @throws IllegalArgumentException if the location or the S3 settings are invalid
    */
-  public static ObjectStore open(String location, Map<String, String> environment) {
+  public static ObjectStore openStore(String location, Map<String, String> environment) {
     if (location.startsWith(S3_SCHEME)) {
       String[] bucketAndPrefix = location.substring(S3_SCHEME.length()).split("/", 2);
       String prefix = bucketAndPrefix.length == 2 ? bucketAndPrefix[1] : "";

@@ -64,7 +64,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<StoredObject>> get(String key) {
+  public CompletableFuture<Optional<StoredObject>> getObject(String key) {
     return requestExecutor.submitOperation(
         () -> {
           S3Response response =
@@ -87,7 +87,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> head(String key) {
+  public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
     return requestExecutor.submitOperation(
         () -> {
           S3Response response =
@@ -126,7 +126,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> put(String key, byte[] bytes) {
+  public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     return requestExecutor.submitAction(
         () ->
             transport
@@ -145,7 +145,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> delete(List<String> keys) {
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
     List<String> bucketKeys;
     try {
       bucketKeys = keys.stream().map(this::resolveKey).toList();
@@ -164,7 +164,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<ListPage> list(String prefix, String startAfter) {
+  public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
     return listingExecutor.submitOperation(() -> bucketOperations.listObjects(prefix, startAfter));
   }
 

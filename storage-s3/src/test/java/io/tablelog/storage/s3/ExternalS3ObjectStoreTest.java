@@ -13,6 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class ExternalS3ObjectStoreTest extends ObjectStoreContract {
   @Override
   protected ObjectStore createStore() {
-    return ObjectStores.open(System.getenv("TABLELOG_TEST_S3_LOCATION") + "/" + UUID.randomUUID());
+    return ObjectStores.openStore(
+        System.getenv("TABLELOG_TEST_S3_LOCATION") + "/" + UUID.randomUUID());
   }
 }

@@ -47,7 +47,7 @@ class S3FailureTest {
     ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, "Code")));
     assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
     assertThat(requestCount).hasValue(1);
-    assertFailure(store.get("key"), true);
+    assertFailure(store.getObject("key"), true);
   }
 
   @Test
@@ -73,12 +73,12 @@ class S3FailureTest {
   @CsvSource({"403,AccessDenied", "404,NoSuchBucket", "404,''", "501,NotImplemented"})
   void neverReportsPermanentErrorAsAbsent(int status, String code) throws IOException {
     ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
-    assertFailure(store.get("key"), false);
-    assertFailure(store.head("key"), false);
+    assertFailure(store.getObject("key"), false);
+    assertFailure(store.headObject("key"), false);
     assertFailure(store.getRange("key", 0, 1), false);
     assertFailure(store.createIfAbsent("key", new byte[1]), false);
-    assertFailure(store.list("", ""), false);
-    assertFailure(store.delete(List.of("key")), false);
+    assertFailure(store.listObjects("", ""), false);
+    assertFailure(store.deleteObjects(List.of("key")), false);
   }
 
   @Test
@@ -91,7 +91,7 @@ class S3FailureTest {
               exchange.getResponseBody().flush();
               exchange.getResponseBody().close();
             });
-    assertFailure(openStore(endpoint).get("key"), true);
+    assertFailure(openStore(endpoint).getObject("key"), true);
   }
 
   @Test
@@ -106,7 +106,7 @@ class S3FailureTest {
                     "<DeleteResult>"
                         + (requestCount.get() < 3 ? failure : "")
                         + "</DeleteResult>"));
-    openStore(endpoint).delete(List.of("key")).join();
+    openStore(endpoint).deleteObjects(List.of("key")).join();
     assertThat(requestCount).hasValue(3);
   }
 
@@ -115,14 +115,14 @@ class S3FailureTest {
     ObjectStore store =
         openStore(startServer(exchange -> sendError(exchange, 200, "PreconditionFailed")));
     assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
-    assertFailure(store.put("key", new byte[1]), true);
+    assertFailure(store.putObject("key", new byte[1]), true);
   }
 
   @ParameterizedTest
   @CsvSource({"307,TemporaryRedirect", "400,KMS.ThrottlingException", "400,RequestTimeout"})
   void retriesTransientErrorCode(int status, String code) throws IOException {
     ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
-    assertFailure(store.get("key"), true);
+    assertFailure(store.getObject("key"), true);
     assertThat(store.findLastFailure()).get().asString().contains(code);
   }
 
@@ -134,7 +134,7 @@ class S3FailureTest {
               exchange.getResponseHeaders().add("x-amz-bucket-region", "eu-west-1");
               sendError(exchange, 301, "PermanentRedirect");
             });
-    assertThatThrownBy(openStore(endpoint).head("key")::join)
+    assertThatThrownBy(openStore(endpoint).headObject("key")::join)
         .hasMessageContaining("AWS_REGION=eu-west-1");
     assertThat(requestCount).hasValue(1);
   }
@@ -197,7 +197,7 @@ class S3FailureTest {
     servers.remove(1).stop(0);
     ObjectStore store = openStore(stoppedEndpoint, liveEndpoint);
     for (int index = 0; index < 10; index++) {
-      assertThat(store.get("key").join()).isEmpty();
+      assertThat(store.getObject("key").join()).isEmpty();
     }
   }
 
@@ -209,7 +209,7 @@ class S3FailureTest {
             "AWS_ENDPOINT_URL", startServer(HttpExchange::close).toString(),
             "AWS_ACCESS_KEY_ID", "test",
             "AWS_SECRET_ACCESS_KEY", "test");
-    assertThatThrownBy(() -> ObjectStores.open(location, environment))
+    assertThatThrownBy(() -> ObjectStores.openStore(location, environment))
         .isInstanceOf(IllegalArgumentException.class);
   }
 

@@ -26,7 +26,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = InProcessCluster.start(3, directory, LatencyProfile.NONE, "bucket");
+    cluster = InProcessCluster.startCluster(3, directory, LatencyProfile.NONE, "bucket");
   }
 
   @AfterAll
@@ -54,8 +54,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         faultyStore.downloadFile(key, target).join();
         assertThat(Files.mismatch(source, target)).isEqualTo(-1);
       }
-      faultyStore.delete(keys).join();
-      assertThat(faultyStore.list("", "").join().objects()).isEmpty();
+      faultyStore.deleteObjects(keys).join();
+      assertThat(faultyStore.listObjects("", "").join().objects()).isEmpty();
     } finally {
       cluster.getAdmin().setFaults(Faults.NONE);
     }
