@@ -2,7 +2,6 @@ package io.tablelog.core.index;
 
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.part.PartStore;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,17 +14,26 @@ final class BoundsQuery {
 
   private final int fieldId;
   private final boolean isFloatingPoint;
-  private final List<ValueRange> ranges;
-  private final PartStore.Variant<BoundsIndex> addedVariant;
-  private final PartStore.Variant<BoundsIndex> removedVariant;
+  private final BoundsIndex.EncodedRange[] ranges;
+  private final PartStore.Variant<PartBounds> variant;
+
+  /** The ascending indexes of the files that may match, in each side of a {@link Source}. */
+  record Candidates(int[] added, int[] removed) {
+    int countFiles() {
+      return added.length + removed.length;
+    }
+  }
 
   private BoundsQuery(int fieldId, boolean isFloatingPoint, List<ValueRange> ranges) {
     this.fieldId = fieldId;
     this.isFloatingPoint = isFloatingPoint;
-    this.ranges = ranges;
+    this.ranges =
+        ranges.stream()
+            .map(BoundsIndex.EncodedRange::encodeRange)
+            .toArray(BoundsIndex.EncodedRange[]::new);
     String name = (isFloatingPoint ? "float-bounds-" : "bounds-") + fieldId;
-    addedVariant = new PartStore.Variant<>("added-" + name, BoundsIndex.class);
-    removedVariant = new PartStore.Variant<>("removed-" + name, BoundsIndex.class);
+    // Each part compares the name with that of its last search.
+    variant = new PartStore.Variant<>(name.intern(), PartBounds.class, /* isSummary= */ true);
   }
 
   /** Chooses among {@code fieldIds}, preferring two-sided ranges. Null if none is constrained. */
@@ -43,26 +51,35 @@ final class BoundsQuery {
     return best;
   }
 
-  boolean isIndexed(StoredPart part, boolean isRemoval, PartStore store) {
-    return store.findCached(part.getReference(), getVariant(part, isRemoval)) != null;
+  /** Searches the index of {@code part} if that is cached, and otherwise returns null. */
+  @Nullable Candidates searchCachedIndex(StoredPart part, PartStore store) {
+    PartBounds bounds = part.findBounds(variant, store);
+    return bounds == null ? null : searchBounds(part, bounds);
   }
 
-  /** Searches {@code files}, one side of {@code part}, and builds their index if necessary. */
-  CompletableFuture<BitSet> findCandidates(
-      StoredPart part, boolean isRemoval, SortedFiles files, PartStore store) {
+  /** Searches {@code files}, the result of loading {@code part}, and builds their index first. */
+  CompletableFuture<Candidates> searchFiles(StoredPart part, FilePart files, PartStore store) {
+    FilePart stored = part.isNegated() ? files.negateFiles() : files;
     return store
         .deriveValue(
             part.getReference(),
-            getVariant(part, isRemoval),
+            variant,
             () ->
                 Work.computeValue(
                     store,
-                    files.getFileCount() > Work.MAX_INLINE_FILE_COUNT,
-                    () -> new BoundsIndex(files, fieldId, isFloatingPoint)))
-        .thenApply(index -> index.findCandidates(ranges));
+                    stored.countFiles() > Work.MAX_INLINE_FILE_COUNT,
+                    () ->
+                        new PartBounds(
+                            new BoundsIndex(stored.added(), fieldId, isFloatingPoint),
+                            new BoundsIndex(stored.removed(), fieldId, isFloatingPoint))))
+        .thenApply(bounds -> searchBounds(part, bounds));
   }
 
-  private PartStore.Variant<BoundsIndex> getVariant(StoredPart part, boolean isRemoval) {
-    return isRemoval == part.isNegated() ? addedVariant : removedVariant;
+  private Candidates searchBounds(StoredPart part, PartBounds bounds) {
+    int[] added = bounds.added().findCandidates(ranges);
+    int[] removed = bounds.removed().findCandidates(ranges);
+    return part.isNegated()
+        ? new Candidates(/* added= */ removed, /* removed= */ added)
+        : new Candidates(added, removed);
   }
 }

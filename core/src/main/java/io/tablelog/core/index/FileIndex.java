@@ -10,6 +10,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -212,7 +213,9 @@ public final class FileIndex {
   private CompletableFuture<Void> loadParts(List<StoredPart> parts) {
     // The results are dropped, so that parts can be evicted while later ones load.
     return Futures.mapConcurrently(
-            parts, LOAD_CONCURRENCY, part -> part.loadFiles(store).thenAccept(files -> {}))
+            parts,
+            LOAD_CONCURRENCY,
+            part -> part.loadFiles(store, LoadPriority.BULK).thenAccept(files -> {}))
         .thenAccept(unused -> {});
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.core.index;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class FileLookup {
     return Futures.mapConcurrently(
             relevant,
             LOAD_CONCURRENCY,
-            source -> source.loadFiles(store).thenAccept(this::countPart))
+            source -> source.loadFiles(store, LoadPriority.INTERACTIVE).thenAccept(this::countPart))
         .thenApply(unused -> listMissing());
   }
 

@@ -27,6 +27,10 @@ record FilePart(SortedFiles added, SortedFiles removed) implements Cacheable {
         new FileMerger.Input(removed.sliceRange(range), true));
   }
 
+  int countFiles() {
+    return added.getFileCount() + removed.getFileCount();
+  }
+
   int getEncodedByteCount() {
     return added.getEncodedByteCount() + removed.getEncodedByteCount();
   }

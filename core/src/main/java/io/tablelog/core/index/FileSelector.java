@@ -3,14 +3,15 @@ package io.tablelog.core.index;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,32 @@ final class FileSelector {
   /** The file indexes in {@code [from, to)}. */
   private record Span(int from, int to) {}
 
+  /** The spans to select from, in each side of {@code files}. */
+  private record Sides(FilePart files, List<Span> added, List<Span> removed) {
+    static Sides coverPart(FilePart files) {
+      return new Sides(files, coverFiles(files.added()), coverFiles(files.removed()));
+    }
+
+    int countFiles() {
+      return countFiles(added) + countFiles(removed);
+    }
+
+    private static List<Span> coverFiles(SortedFiles files) {
+      return files.getFileCount() == 0 ? List.of() : List.of(new Span(0, files.getFileCount()));
+    }
+
+    private static int countFiles(List<Span> spans) {
+      int fileCount = 0;
+      for (Span span : spans) {
+        fileCount += span.to() - span.from();
+      }
+      return fileCount;
+    }
+  }
+
   private final BoundPredicate predicate;
   private final PartStore store;
+  private final LoadPriority priority;
   private final boolean readsStatistics;
   private final @Nullable BoundsQuery boundsQuery;
 
@@ -33,8 +58,10 @@ final class FileSelector {
       BoundPredicate predicate,
       List<Integer> partitionFieldIds,
       boolean mayIndexBounds,
-      PartStore store) {
+      PartStore store,
+      LoadPriority priority) {
     this.store = store;
+    this.priority = priority;
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
     fieldIds.removeAll(partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
@@ -42,53 +69,83 @@ final class FileSelector {
     boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
   }
 
-  /** Returns the added and the removed files of {@code source} in {@code ranges} that may match. */
-  CompletableFuture<List<FileMerger.Input>> selectFiles(Source source, List<KeyRange> ranges) {
-    return source
-        .loadFiles(store)
-        .thenCompose(
-            part ->
-                selectSide(source, part.added(), false, ranges)
-                    .thenCombine(
-                        selectSide(source, part.removed(), true, ranges),
-                        (added, removed) ->
-                            List.of(
-                                new FileMerger.Input(added, false),
-                                new FileMerger.Input(removed, true))));
+  /** Returns whether {@link #selectFiles} would read {@code part} from storage. */
+  boolean needsDownload(StoredPart part) {
+    if (part.isResident(store)) {
+      return false;
+    }
+    BoundsQuery.Candidates candidates = searchCachedIndex(part);
+    return candidates == null || candidates.countFiles() > 0;
   }
 
-  private CompletableFuture<List<FileList>> selectSide(
-      Source source, SortedFiles files, boolean isRemoval, List<KeyRange> ranges) {
-    boolean isWholeSource =
-        source instanceof StoredPart part
-            && ranges.size() == 1
-            && ranges.get(0).containsRange(part.getRange());
-    List<Span> spans =
-        isWholeSource ? List.of(new Span(0, files.getFileCount())) : findSpans(files, ranges);
-    int fileCount = 0;
-    for (Span span : spans) {
-      fileCount += span.to() - span.from();
+  /** Returns the added and the removed files of {@code source} in {@code ranges} that may match. */
+  CompletableFuture<List<FileMerger.Input>> selectFiles(Source source, List<KeyRange> ranges) {
+    if (!(source instanceof StoredPart part)) {
+      return source
+          .loadFiles(store, priority)
+          .thenCompose(files -> filterSpans(findSides(files, ranges)));
     }
-    if (fileCount == 0) {
+    boolean isWhole = ranges.size() == 1 && ranges.get(0).containsRange(part.getRange());
+    BoundsQuery.Candidates candidates =
+        isWhole || !part.isResident(store) ? searchCachedIndex(part) : null;
+    if (candidates != null && candidates.countFiles() == 0) {
       return CompletableFuture.completedFuture(List.of());
     }
-    BoundsQuery query = boundsQuery;
-    if (query != null && source instanceof StoredPart part) {
-      // Building an index costs a few evaluations per file, which a narrow scan would not recover.
-      if (fileCount >= files.getFileCount() / 8
-          || (fileCount > MAX_UNINDEXED_FILE_COUNT && query.isIndexed(part, isRemoval, store))) {
-        return query
-            .findCandidates(part, isRemoval, files, store)
-            .thenCompose(candidates -> filterCandidates(files, spans, candidates));
-      }
+    return part.loadFiles(store, priority)
+        .thenCompose(
+            files -> {
+              Sides sides = isWhole ? Sides.coverPart(files) : findSides(files, ranges);
+              return candidates == null
+                  ? chooseFilter(part, sides)
+                  : filterCandidates(sides, candidates);
+            });
+  }
+
+  private BoundsQuery.@Nullable Candidates searchCachedIndex(StoredPart part) {
+    return boundsQuery == null ? null : boundsQuery.searchCachedIndex(part, store);
+  }
+
+  private CompletableFuture<List<FileMerger.Input>> chooseFilter(StoredPart part, Sides sides) {
+    int fileCount = sides.countFiles();
+    // Building an index costs a few evaluations per file, which a narrow scan would not recover.
+    if (boundsQuery != null && fileCount > 0 && fileCount >= sides.files().countFiles() / 8) {
+      return boundsQuery
+          .searchFiles(part, sides.files(), store)
+          .thenCompose(candidates -> filterCandidates(sides, candidates));
     }
-    if (readsStatistics) {
-      BitSet candidates = new BitSet();
-      spans.forEach(span -> candidates.set(span.from(), span.to()));
-      return filterCandidates(files, spans, candidates);
-    }
+    BoundsQuery.Candidates candidates =
+        fileCount > MAX_UNINDEXED_FILE_COUNT ? searchCachedIndex(part) : null;
+    return candidates == null ? filterSpans(sides) : filterCandidates(sides, candidates);
+  }
+
+  private CompletableFuture<List<FileMerger.Input>> filterSpans(Sides sides) {
+    return createInputs(
+        sides.countFiles() > (readsStatistics ? 1 : 4) * Work.MAX_INLINE_FILE_COUNT,
+        () -> filterSpans(sides.files().added(), sides.added()),
+        () -> filterSpans(sides.files().removed(), sides.removed()));
+  }
+
+  private CompletableFuture<List<FileMerger.Input>> filterCandidates(
+      Sides sides, BoundsQuery.Candidates candidates) {
+    return createInputs(
+        candidates.countFiles() > Work.MAX_INLINE_FILE_COUNT,
+        () -> filterCandidates(sides.files().added(), sides.added(), candidates.added()),
+        () -> filterCandidates(sides.files().removed(), sides.removed(), candidates.removed()));
+  }
+
+  private CompletableFuture<List<FileMerger.Input>> createInputs(
+      boolean isLong, Supplier<List<FileList>> added, Supplier<List<FileList>> removed) {
     return Work.computeValue(
-        store, fileCount > 4 * Work.MAX_INLINE_FILE_COUNT, () -> filterPartitions(files, spans));
+        store,
+        isLong,
+        () ->
+            List.of(
+                new FileMerger.Input(added.get(), false),
+                new FileMerger.Input(removed.get(), true)));
+  }
+
+  private static Sides findSides(FilePart files, List<KeyRange> ranges) {
+    return new Sides(files, findSpans(files.added(), ranges), findSpans(files.removed(), ranges));
   }
 
   /** Key ranges have already applied most partition conditions, so those rarely reject a file. */
@@ -125,8 +182,8 @@ final class FileSelector {
     return spans;
   }
 
-  /** Evaluates the predicate once per partition. */
-  private List<FileList> filterPartitions(SortedFiles files, List<Span> spans) {
+  /** Evaluates the predicate for each file, or once per partition if it reads no statistics. */
+  private List<FileList> filterSpans(SortedFiles files, List<Span> spans) {
     SliceCollector slices = new SliceCollector(files);
     for (Span span : spans) {
       if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
@@ -134,9 +191,7 @@ final class FileSelector {
         continue;
       }
       for (int from = span.from(); from < span.to(); ) {
-        Partition partition = files.getFile(from).getPartition();
-        int to =
-            Search.findNext(from + 1, span.to(), i -> !files.getFile(i).isInPartition(partition));
+        int to = readsStatistics ? from + 1 : findPartitionEnd(files, from, span.to());
         if (predicate.mayMatch(files.getFile(from))) {
           slices.addFiles(from, to);
         }
@@ -146,25 +201,27 @@ final class FileSelector {
     return slices.finishSlices();
   }
 
-  /** Evaluates the predicate for each candidate in {@code spans}. */
-  private CompletableFuture<List<FileList>> filterCandidates(
-      SortedFiles files, List<Span> spans, BitSet candidates) {
-    return Work.computeValue(
-        store,
-        candidates.cardinality() > Work.MAX_INLINE_FILE_COUNT,
-        () -> {
-          SliceCollector slices = new SliceCollector(files);
-          for (Span span : spans) {
-            for (int index = candidates.nextSetBit(span.from());
-                index >= 0 && index < span.to();
-                index = candidates.nextSetBit(index + 1)) {
-              if (predicate.mayMatch(files.getFile(index))) {
-                slices.addFiles(index, index + 1);
-              }
-            }
-          }
-          return slices.finishSlices();
-        });
+  private static int findPartitionEnd(SortedFiles files, int from, int limit) {
+    Partition partition = files.getFile(from).getPartition();
+    return Search.findNext(from + 1, limit, i -> !files.getFile(i).isInPartition(partition));
+  }
+
+  /** Evaluates the predicate for each of the ascending {@code candidates} in {@code spans}. */
+  private List<FileList> filterCandidates(SortedFiles files, List<Span> spans, int[] candidates) {
+    if (candidates.length == 0) {
+      return List.of();
+    }
+    SliceCollector slices = new SliceCollector(files);
+    int next = 0;
+    for (Span span : spans) {
+      for (; next < candidates.length && candidates[next] < span.to(); next++) {
+        int index = candidates[next];
+        if (index >= span.from() && predicate.mayMatch(files.getFile(index))) {
+          slices.addFiles(index, index + 1);
+        }
+      }
+    }
+    return slices.finishSlices();
   }
 
   /** Joins adjacent index ranges into slices. */

@@ -8,6 +8,7 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -68,7 +69,7 @@ public final class FileSets {
     return Futures.mapConcurrently(
             set.getPartsList().stream().filter(partFilter).toList(),
             LOAD_CONCURRENCY,
-            part -> PartCodec.loadPart(part, store))
+            part -> PartCodec.loadPart(part, store, LoadPriority.INTERACTIVE))
         .thenApply(FileSets::listBlocks);
   }
 
@@ -118,7 +119,7 @@ public final class FileSets {
         reference.getKey(),
         reference.getByteCount(),
         PartCodec.MAX_BYTE_COUNT);
-    return PartCodec.loadPart(reference, store)
+    return PartCodec.loadPart(reference, store, LoadPriority.INTERACTIVE)
         .thenCompose(part -> Work.computeValue(store, true, () -> checkPart(reference, part)));
   }
 

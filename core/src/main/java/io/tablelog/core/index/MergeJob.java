@@ -1,6 +1,7 @@
 package io.tablelog.core.index;
 
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -24,7 +25,8 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
 
   CompletableFuture<List<PartReference>> writeOutput(PartWriter writer) {
     PartStore store = writer.getStore();
-    return Futures.collectResults(inputs.stream().map(input -> input.loadFiles(store)).toList())
+    return Futures.collectResults(
+            inputs.stream().map(input -> input.loadFiles(store, LoadPriority.BULK)).toList())
         .thenCompose(parts -> Work.computeValue(store, true, () -> mergeParts(parts, store)))
         .thenCompose(
             run ->

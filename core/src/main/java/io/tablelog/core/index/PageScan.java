@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class PageScan {
   private final PartStore store;
   private final BoundPredicate predicate;
   private final FileSelector selector;
+  private final LoadPriority priority;
   private final List<KeyRange> ranges;
   private final int maxByteCount;
   private final List<FileList> slices = new ArrayList<>();
@@ -52,12 +54,17 @@ final class PageScan {
     // The first window has every part that covers this key, so they load in one round of requests.
     position = ranges.isEmpty() ? start : ranges.get(0).start();
     pendingParts = sources.findOverlapping(ranges);
-    boolean fitsInCache = Source.sumByteCounts(pendingParts) < store.getCache().getMaxByteCount();
-    selector = new FileSelector(predicate, sources.partitionFieldIds(), fitsInCache, store);
+    priority =
+        pendingParts.size() > MAX_INLINE_PART_COUNT ? LoadPriority.BULK : LoadPriority.INTERACTIVE;
+    boolean mayIndexBounds =
+        Source.sumByteCounts(pendingParts) / PartBounds.PART_SIZE_RATIO
+            < store.getCache().getMaxSummaryByteCount();
+    selector =
+        new FileSelector(predicate, sources.partitionFieldIds(), mayIndexBounds, store, priority);
   }
 
   CompletableFuture<FilePage> readPage() {
-    boolean isLong = pendingParts.size() > MAX_INLINE_PART_COUNT;
+    boolean isLong = priority == LoadPriority.BULK;
     return Work.runTask(
             store,
             isLong,
@@ -112,7 +119,7 @@ final class PageScan {
           && (optionalCount++ >= windowPartCount || downloadBudget <= 0)) {
         break;
       }
-      downloadBudget -= part.isResident(store) ? 0 : part.getByteCount();
+      downloadBudget -= selector.needsDownload(part) ? part.getByteCount() : 0;
     }
     return count;
   }
@@ -121,8 +128,11 @@ final class PageScan {
   private void readAhead() {
     long budget = Sources.computeWorkingByteCount(store) / 2;
     for (int index = 0; index < pendingParts.size() && budget > 0; index++) {
-      budget -= pendingParts.get(index).getByteCount();
-      var unused = pendingParts.get(index).loadFiles(store);
+      StoredPart part = pendingParts.get(index);
+      budget -= part.getByteCount();
+      if (selector.needsDownload(part)) {
+        var unused = part.loadFiles(store, priority);
+      }
     }
   }
 

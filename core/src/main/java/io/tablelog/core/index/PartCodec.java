@@ -17,6 +17,7 @@ import io.tablelog.core.format.FileBlock;
 import io.tablelog.core.format.FilePartBody;
 import io.tablelog.core.format.FilePartSummary;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -45,8 +46,9 @@ final class PartCodec {
     store.getScheduler().getBackgroundExecutor().execute(Native::load);
   }
 
-  static CompletableFuture<FilePart> loadPart(PartReference reference, PartStore store) {
-    return store.loadPart(reference, FILES, PartCodec::decodePart);
+  static CompletableFuture<FilePart> loadPart(
+      PartReference reference, PartStore store, LoadPriority priority) {
+    return store.loadPart(reference, FILES, priority, PartCodec::decodePart);
   }
 
   /** Encodes {@code parts} on the background executor, then stores and caches them. */

@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ sealed interface Source permits StoredPart, TailSegment {
     return byteCount;
   }
 
-  CompletableFuture<FilePart> loadFiles(PartStore store);
+  CompletableFuture<FilePart> loadFiles(PartStore store, LoadPriority priority);
 
   /** Returns the uncompressed size, or an upper bound of it. */
   long getByteCount();

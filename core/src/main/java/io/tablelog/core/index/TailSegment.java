@@ -3,6 +3,7 @@ package io.tablelog.core.index;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ final class TailSegment implements Source {
   }
 
   @Override
-  public CompletableFuture<FilePart> loadFiles(PartStore store) {
+  public CompletableFuture<FilePart> loadFiles(PartStore store, LoadPriority priority) {
     CompletableFuture<FilePart> current = files.get();
     if (current != null) {
       return current;
@@ -61,7 +62,7 @@ final class TailSegment implements Source {
                 Work.computeValue(
                     store, byteCount > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
     if (!files.compareAndSet(null, created)) {
-      return loadFiles(store);
+      return loadFiles(store, priority);
     }
     start.complete(null);
     return created;

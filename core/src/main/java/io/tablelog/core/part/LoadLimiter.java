@@ -1,56 +1,89 @@
 package io.tablelog.core.part;
 
 import io.tablelog.core.runtime.Futures;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** An asynchronous first-in, first-out semaphore over the bytes of loads in progress. */
+/**
+ * An asynchronous semaphore over the bytes of loads in progress, first-in, first-out within each
+ * priority. Bulk loads leave a quarter of the limit free, so an interactive load rarely waits.
+ */
 final class LoadLimiter {
   private record Waiter(long byteCount, CompletableFuture<Void> permit) {}
 
   private final long maxByteCount;
-  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final long maxBulkByteCount;
+  private final Map<Object, Waiter> interactiveWaiters = new LinkedHashMap<>();
+  private final Map<Object, Waiter> bulkWaiters = new LinkedHashMap<>();
   private long activeByteCount;
 
   LoadLimiter(long maxByteCount) {
     this.maxByteCount = maxByteCount;
+    maxBulkByteCount = maxByteCount - maxByteCount / 4;
   }
 
-  /** Starts {@code load} now if it fits, and otherwise later on {@code executor}. */
+  /**
+   * Starts {@code load} now if it fits, and otherwise later on {@code executor}.
+   *
+   * @param key unique among the loads that have not completed
+   */
   <T> CompletableFuture<T> runLoad(
-      long byteCount, Executor executor, Supplier<CompletableFuture<T>> load) {
-    // A load above the limit runs alone.
-    Waiter waiter = new Waiter(Math.min(byteCount, maxByteCount), new CompletableFuture<>());
+      Object key,
+      long byteCount,
+      LoadPriority priority,
+      Executor executor,
+      Supplier<CompletableFuture<T>> load) {
+    // A load above the limit takes the whole share of bulk loads.
+    Waiter waiter = new Waiter(Math.min(byteCount, maxBulkByteCount), new CompletableFuture<>());
+    updateQueues(
+        () -> (priority == LoadPriority.BULK ? bulkWaiters : interactiveWaiters).put(key, waiter));
     CompletableFuture<T> result =
-        acquirePermit(waiter)
+        waiter.permit().isDone()
             ? Futures.callOperation(load)
             : waiter.permit().thenComposeAsync(unused -> load.get(), executor);
     return result.whenComplete(
-        (value, failure) ->
-            releasePermit(waiter).forEach(admitted -> admitted.permit().complete(null)));
+        (value, failure) -> updateQueues(() -> activeByteCount -= waiter.byteCount()));
   }
 
-  private synchronized boolean acquirePermit(Waiter waiter) {
-    if (waiters.isEmpty() && activeByteCount + waiter.byteCount() <= maxByteCount) {
-      activeByteCount += waiter.byteCount();
-      return true;
-    }
-    waiters.add(waiter);
-    return false;
+  /** Makes the load of {@code key} interactive, if it is waiting. */
+  void raisePriority(Object key) {
+    updateQueues(
+        () -> {
+          Waiter waiter = bulkWaiters.remove(key);
+          if (waiter != null) {
+            interactiveWaiters.put(key, waiter);
+          }
+        });
   }
 
-  private synchronized List<Waiter> releasePermit(Waiter finished) {
-    activeByteCount -= finished.byteCount();
+  /** Runs {@code update} under the lock, and then starts the loads that fit. */
+  private void updateQueues(Runnable update) {
     List<Waiter> admitted = new ArrayList<>();
-    while (!waiters.isEmpty() && activeByteCount + waiters.element().byteCount() <= maxByteCount) {
-      activeByteCount += waiters.element().byteCount();
-      admitted.add(waiters.remove());
+    synchronized (this) {
+      update.run();
+      admitWaiters(interactiveWaiters, maxByteCount, admitted);
+      if (interactiveWaiters.isEmpty()) {
+        admitWaiters(bulkWaiters, maxBulkByteCount, admitted);
+      }
     }
-    return admitted;
+    admitted.forEach(waiter -> waiter.permit().complete(null));
+  }
+
+  private void admitWaiters(Map<Object, Waiter> waiters, long limit, List<Waiter> admitted) {
+    for (Iterator<Waiter> queue = waiters.values().iterator(); queue.hasNext(); ) {
+      Waiter waiter = queue.next();
+      if (activeByteCount + waiter.byteCount() > limit) {
+        return;
+      }
+      queue.remove();
+      activeByteCount += waiter.byteCount();
+      admitted.add(waiter);
+    }
   }
 }

@@ -2,21 +2,17 @@ package io.tablelog.core.part;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import io.tablelog.core.runtime.Futures;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decoded parts of all tables in a process, with least-recently-used eviction under one memory
- * limit. It also shares concurrent loads of one part and limits the bytes being downloaded.
+ * Decoded parts of all tables in a process, under one memory limit. It evicts values that were not
+ * used recently, shares concurrent loads of one part, and limits the bytes being downloaded.
  * Thread-safe.
  */
 public final class PartCache {
@@ -25,15 +21,17 @@ public final class PartCache {
   private static final int MIN_PART_BYTE_COUNT = 128;
   private static final int MAX_PART_BYTE_COUNT = 2 << 20;
   private static final int ENTRY_OVERHEAD_BYTE_COUNT = 256;
-  private static final long MIN_LOADING_BYTE_COUNT = 8 << 20;
-  private static final long MAX_LOADING_BYTE_COUNT = 128 << 20;
+  private static final long MIN_LOADING_BYTE_COUNT = 12 << 20;
+  private static final long MAX_LOADING_BYTE_COUNT = 176 << 20;
 
   /** {@code variant} distinguishes the values that are derived from one part. */
-  record Key(String tableLocation, String partKey, long checksum, String variant) {}
+  record Key(String tableLocation, String partKey, long checksum, PartStore.Variant<?> variant) {}
 
   private final long maxByteCount;
   private final int partByteCount;
-  private final Cache<Key, Cacheable> values;
+  private final Map<Key, CacheEntry<?>> entries = new ConcurrentHashMap<>();
+  private final EvictionQueue summaryQueue = new EvictionQueue();
+  private final EvictionQueue partQueue = new EvictionQueue();
   private final Map<Key, CompletableFuture<Cacheable>> pendingLoads = new ConcurrentHashMap<>();
   private final LoadLimiter limiter;
 
@@ -56,16 +54,9 @@ public final class PartCache {
     this.partByteCount = partByteCount;
     checkArgument(maxByteCount >= 0, "maxByteCount=%s is negative", maxByteCount);
     this.maxByteCount = maxByteCount;
-    // One segment, because Guava divides the limit among segments. Reads take no lock.
-    values =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(maxByteCount)
-            .<Key, Cacheable>weigher((key, value) -> computeWeight(value))
-            .build();
     limiter =
         new LoadLimiter(
-            Math.max(MIN_LOADING_BYTE_COUNT, Math.min(maxByteCount / 8, MAX_LOADING_BYTE_COUNT)));
+            Math.max(MIN_LOADING_BYTE_COUNT, Math.min(maxByteCount / 6, MAX_LOADING_BYTE_COUNT)));
   }
 
   /** Returns the memory limit. */
@@ -78,21 +69,43 @@ public final class PartCache {
     return partByteCount;
   }
 
-  /** Returns the memory in use, in time proportional to the number of entries. */
-  public long getByteCount() {
-    return values.asMap().values().stream().mapToLong(PartCache::computeWeight).sum();
+  /** Returns the memory that summaries keep however many parts pass through the cache. */
+  public long getMaxSummaryByteCount() {
+    return maxByteCount / 3;
+  }
+
+  /** Returns the memory in use. */
+  public synchronized long getByteCount() {
+    return summaryQueue.getByteCount() + partQueue.getByteCount();
+  }
+
+  @Nullable CacheEntry<?> findEntry(Key key) {
+    return entries.get(key);
   }
 
   @Nullable Cacheable findValue(Key key) {
-    return values.getIfPresent(key);
+    CacheEntry<?> entry = entries.get(key);
+    return entry == null ? null : entry.findValue();
   }
 
-  void putValue(Key key, Cacheable value) {
-    values.put(key, value);
+  synchronized void putValue(Key key, Cacheable value) {
+    evictEntry(key);
+    long byteCount = value.getMemoryByteCount() + ENTRY_OVERHEAD_BYTE_COUNT;
+    if (byteCount > maxByteCount) {
+      return;
+    }
+    while (getByteCount() + byteCount > maxByteCount) {
+      boolean evictsSummary =
+          partQueue.getByteCount() == 0 || summaryQueue.getByteCount() > getMaxSummaryByteCount();
+      evictEntry((evictsSummary ? summaryQueue : partQueue).chooseVictim());
+    }
+    CacheEntry<?> entry = new CacheEntry<>(value, byteCount);
+    entries.put(key, entry);
+    getQueue(key).addEntry(key, entry);
   }
 
   void evictIf(Predicate<Key> condition) {
-    values.asMap().keySet().removeIf(condition);
+    entries.keySet().stream().filter(condition).forEach(this::evictEntry);
   }
 
   /** Returns the cached value, or the result of a load in progress, or that of {@code loader}. */
@@ -122,12 +135,19 @@ public final class PartCache {
     return result;
   }
 
-  <T> CompletableFuture<T> limitDownload(
-      long byteCount, Executor executor, Supplier<CompletableFuture<T>> download) {
-    return limiter.runLoad(byteCount, executor, download);
+  LoadLimiter getLimiter() {
+    return limiter;
   }
 
-  private static int computeWeight(Cacheable value) {
-    return Ints.saturatedCast(value.getMemoryByteCount() + ENTRY_OVERHEAD_BYTE_COUNT);
+  private synchronized void evictEntry(Key key) {
+    CacheEntry<?> entry = entries.remove(key);
+    if (entry != null) {
+      getQueue(key).removeEntry(key);
+      entry.clearValue();
+    }
+  }
+
+  private EvictionQueue getQueue(Key key) {
+    return key.variant().isSummary() ? summaryQueue : partQueue;
   }
 }

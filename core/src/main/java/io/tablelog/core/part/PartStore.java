@@ -23,8 +23,14 @@ public final class PartStore {
    * Names one kind of value that is derived from a part and cached.
    *
    * @param name unique among the variants of a part
+   * @param isSummary whether the value is small and can save a download of the part, so that the
+   *     cache evicts parts first
    */
-  public record Variant<T extends Cacheable>(String name, Class<T> type) {}
+  public record Variant<T extends Cacheable>(String name, Class<T> type, boolean isSummary) {
+    public Variant(String name, Class<T> type) {
+      this(name, type, false);
+    }
+  }
 
   private static final int MAX_BYTE_COUNT = 1 << 30;
   private static final int MAX_INLINE_CHECKSUM_BYTE_COUNT = 256 << 10;
@@ -88,19 +94,24 @@ public final class PartStore {
    * @param decoder throws {@link IllegalArgumentException} for malformed bytes
    */
   public <T extends Cacheable> CompletableFuture<T> loadPart(
-      PartReference part, Variant<T> variant, Function<byte[], T> decoder) {
-    return deriveValue(
-        part,
-        variant,
+      PartReference part, Variant<T> variant, LoadPriority priority, Function<byte[], T> decoder) {
+    PartCache.Key key = createKey(part, variant);
+    Supplier<CompletableFuture<T>> loader =
         () ->
-            cache.limitDownload(
-                Math.max(part.getByteCount(), 0),
-                scheduler,
-                () ->
-                    downloadPart(part)
-                        .thenApplyAsync(
-                            bytes -> decodePart(part, verifyPart(part, bytes), decoder),
-                            scheduler.getBackgroundExecutor())));
+            downloadPart(part)
+                .thenApplyAsync(
+                    bytes -> decodePart(part, verifyPart(part, bytes), decoder),
+                    scheduler.getBackgroundExecutor());
+    long byteCount = Math.max(part.getByteCount(), 0);
+    LoadLimiter limiter = cache.getLimiter();
+    CompletableFuture<T> value =
+        deriveValue(
+            part, variant, () -> limiter.runLoad(key, byteCount, priority, scheduler, loader));
+    if (priority == LoadPriority.INTERACTIVE && !value.isDone()) {
+      // This call may have joined a bulk load that is still waiting.
+      limiter.raisePriority(key);
+    }
+    return value;
   }
 
   /** Returns a cached value, or caches the result of {@code loader}, which callers share. */
@@ -118,6 +129,13 @@ public final class PartStore {
   /** Returns a cached value, or null. */
   public <T extends Cacheable> @Nullable T findCached(PartReference part, Variant<T> variant) {
     return variant.type().cast(cache.findValue(createKey(part, variant)));
+  }
+
+  /** Returns the entry of a cached value, or null. */
+  @SuppressWarnings("unchecked") // The key includes the variant's type.
+  public <T extends Cacheable> @Nullable CacheEntry<T> findEntry(
+      PartReference part, Variant<T> variant) {
+    return (CacheEntry<T>) cache.findEntry(createKey(part, variant));
   }
 
   /** Caches a value of a part that this process has written. */
@@ -140,7 +158,7 @@ public final class PartStore {
   }
 
   private PartCache.Key createKey(PartReference part, Variant<?> variant) {
-    return new PartCache.Key(tableLocation, part.getKey(), part.getChecksum(), variant.name());
+    return new PartCache.Key(tableLocation, part.getKey(), part.getChecksum(), variant);
   }
 
   /** A range request tells the store the size, so that it does not hedge a long transfer. */

@@ -64,6 +64,30 @@ class FileIndexTest {
   }
 
   @Test
+  void downloadsOnlyPartsWithCandidatesWhenBoundsIndexesFitInTheCache() {
+    PartStore smallStore = fixture.createStore(1_000_000);
+    FileIndex cold = FileIndex.openIndex(smallStore, manifest);
+    BoundPredicate predicate = SyntheticTable.matchKey(0.5);
+    assertThat(scanFiles(cold, predicate)).isEqualTo(selectFiles(predicate)).isNotEmpty();
+    assertThat(countResidentParts(smallStore)).isLessThan(manifest.getPartsCount() / 2);
+
+    // A scan that read one of the deleted parts would fail.
+    KeyRange throughFirstMatch =
+        KeyRange.coverPrefixes(new byte[0], selectFiles(predicate).get(0).toBytes());
+    List<String> keysBeforeMatch =
+        createPartSet().getParts().stream()
+            .filter(
+                part ->
+                    throughFirstMatch.containsRange(part.getRange())
+                        && !part.isResident(smallStore))
+            .map(part -> part.getReference().getKey())
+            .toList();
+    assertThat(keysBeforeMatch).hasSizeGreaterThan(5);
+    fixture.objects.deleteObjects(keysBeforeMatch.subList(0, 5)).join();
+    assertThat(scanFiles(cold, predicate)).isEqualTo(selectFiles(predicate));
+  }
+
+  @Test
   void returnsOneFileWhenItExceedsThePageLimit() {
     BoundPredicate predicate = SyntheticTable.matchPartitions(3, 2);
     assertThat(IndexFixture.scanFiles(List.of(index), predicate, 0))

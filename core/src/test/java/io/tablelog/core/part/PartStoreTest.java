@@ -1,5 +1,8 @@
 package io.tablelog.core.part;
 
+import static io.tablelog.core.part.LoadPriority.BULK;
+import static io.tablelog.core.part.LoadPriority.INTERACTIVE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +14,9 @@ import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +35,8 @@ class PartStoreTest {
   private final PartCache cache = new PartCache(10_000);
   private final PartStore store = new PartStore(objects, cache, SystemScheduler.getInstance());
   private final PartWriter writer = new PartWriter(store, new Upload(3, 4));
+  private final LoadLimiter limiter = new LoadLimiter(12);
+  private final Map<String, CompletableFuture<Void>> startedLoads = new LinkedHashMap<>();
 
   @Test
   void readsWhatItWroteUnderTheUploadPrefix() {
@@ -45,7 +52,7 @@ class PartStoreTest {
     objects.putObject(part.getKey(), new byte[] {1, 2, 4}).join();
     assertDamaged(store.readPart(part), "checksum");
     objects.putObject(part.getKey(), new byte[] {1, 2}).join();
-    assertDamaged(store.loadPart(part, CONTENT, Content::new), "ends before");
+    assertDamaged(store.loadPart(part, CONTENT, INTERACTIVE, Content::new), "ends before");
     assertDamaged(store.readRange(part.getKey(), 1, 2), "ends before");
     objects.deleteObjects(List.of(part.getKey())).join();
     assertDamaged(store.readPart(part), "absent");
@@ -57,10 +64,10 @@ class PartStoreTest {
     PartReference part = writer.writePart(new byte[1]).join();
     CompletableFuture<Content> pending = new CompletableFuture<>();
     var unused = store.deriveValue(part, CONTENT, () -> pending);
-    CompletableFuture<Content> shared = store.loadPart(part, CONTENT, Content::new);
+    CompletableFuture<Content> shared = store.loadPart(part, CONTENT, INTERACTIVE, Content::new);
     pending.completeExceptionally(new StorageException("Injected outage", true));
     assertThatThrownBy(shared::join).hasCauseInstanceOf(StorageException.class);
-    assertThat(store.loadPart(part, CONTENT, Content::new).join().bytes()).hasSize(1);
+    assertThat(store.loadPart(part, CONTENT, INTERACTIVE, Content::new).join().bytes()).hasSize(1);
   }
 
   @Test
@@ -68,14 +75,15 @@ class PartStoreTest {
     List<PartReference> parts = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
       parts.add(writer.writePart(new byte[2000]).join());
-      store.loadPart(parts.get(count), CONTENT, Content::new).join();
+      store.loadPart(parts.get(count), CONTENT, INTERACTIVE, Content::new).join();
       assertThat(store.findCached(parts.get(0), CONTENT)).isNotNull();
       assertThat(cache.getByteCount()).isLessThanOrEqualTo(cache.getMaxByteCount());
     }
     assertThat(store.findCached(parts.get(1), CONTENT)).isNull();
     assertThat(
             store
-                .loadPart(writer.writePart(new byte[20_000]).join(), CONTENT, Content::new)
+                .loadPart(
+                    writer.writePart(new byte[20_000]).join(), CONTENT, INTERACTIVE, Content::new)
                 .join()
                 .bytes())
         .hasSize(20_000);
@@ -84,33 +92,71 @@ class PartStoreTest {
   @Test
   void keepsTablesApartInOneCache() {
     PartReference part = writer.writePart(new byte[1]).join();
-    store.loadPart(part, CONTENT, Content::new).join();
+    store.loadPart(part, CONTENT, INTERACTIVE, Content::new).join();
     PartStore other =
         new PartStore(
             new PrefixedObjectStore(objects, "other/"), cache, SystemScheduler.getInstance());
-    assertDamaged(other.loadPart(part, CONTENT, Content::new), "absent");
+    assertDamaged(other.loadPart(part, CONTENT, INTERACTIVE, Content::new), "absent");
+  }
+
+  @Test
+  void evictsPartsBeforeSummariesAndClearsTheirEntries() {
+    PartStore.Variant<Content> summary = new PartStore.Variant<>("summary", Content.class, true);
+    PartReference first = writer.writePart(new byte[2000]).join();
+    store.putCached(first, summary, new Content(new byte[100]));
+    store.loadPart(first, CONTENT, INTERACTIVE, Content::new).join();
+    CacheEntry<Content> entry = store.findEntry(first, CONTENT);
+    for (int count = 0; count < 20; count++) {
+      store.loadPart(writer.writePart(new byte[2000]).join(), CONTENT, BULK, Content::new).join();
+    }
+    assertThat(store.findCached(first, summary)).isNotNull();
+    assertThat(entry).isNotNull().extracting(CacheEntry::findValue).isNull();
+
+    for (int count = 0; count < 100; count++) {
+      store.putCached(writer.writePart(new byte[1]).join(), summary, new Content(new byte[100]));
+    }
+    assertThat(store.findCached(first, summary)).isNull();
+    assertThat(cache.getByteCount()).isLessThanOrEqualTo(cache.getMaxByteCount());
   }
 
   @Test
   void startsWaitingLoadsInOrderAsEarlierOnesEnd() {
-    LoadLimiter limiter = new LoadLimiter(10);
-    List<CompletableFuture<Void>> started = new ArrayList<>();
-    for (long byteCount : List.of(6L, 4L, 50L, 1L)) {
-      var unused =
-          limiter.runLoad(
-              byteCount,
-              Runnable::run,
-              () -> {
-                started.add(new CompletableFuture<>());
-                return started.get(started.size() - 1);
-              });
-    }
-    started.get(0).complete(null);
-    assertThat(started).hasSize(2);
-    started.get(1).completeExceptionally(new StorageException("Injected outage", true));
-    assertThat(started).hasSize(3);
-    started.get(2).complete(null);
-    assertThat(started).hasSize(4);
+    startLoad("a", 5, BULK);
+    startLoad("b", 4, BULK);
+    startLoad("oversized", 50, BULK);
+    startLoad("c", 1, BULK);
+    finishLoad("a");
+    assertThat(startedLoads).containsOnlyKeys("a", "b");
+    requireNonNull(startedLoads.get("b"))
+        .completeExceptionally(new StorageException("Injected outage", true));
+    assertThat(startedLoads).containsOnlyKeys("a", "b", "oversized");
+    finishLoad("oversized");
+    assertThat(startedLoads).containsKey("c");
+  }
+
+  @Test
+  void startsInteractiveLoadsBeforeWaitingBulkLoads() {
+    List.of("bulk-1", "bulk-2", "bulk-3", "bulk-4", "bulk-5")
+        .forEach(key -> startLoad(key, 3, BULK));
+    startLoad("plan", 3, INTERACTIVE);
+    assertThat(startedLoads).containsOnlyKeys("bulk-1", "bulk-2", "bulk-3", "plan");
+    limiter.raisePriority("bulk-5");
+    finishLoad("bulk-1");
+    assertThat(startedLoads).containsKey("bulk-5").doesNotContainKey("bulk-4");
+  }
+
+  private void startLoad(String key, long byteCount, LoadPriority priority) {
+    var unused =
+        limiter.runLoad(
+            key,
+            byteCount,
+            priority,
+            Runnable::run,
+            () -> startedLoads.computeIfAbsent(key, absent -> new CompletableFuture<>()));
+  }
+
+  private void finishLoad(String key) {
+    requireNonNull(startedLoads.get(key)).complete(null);
   }
 
   private static void assertDamaged(CompletableFuture<?> result, String reason) {
