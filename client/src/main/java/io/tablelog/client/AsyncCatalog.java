@@ -3,6 +3,8 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.MapMaker;
+import com.google.common.primitives.Ints;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
@@ -15,6 +17,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.routing.ReadWindow;
 import io.tablelog.core.routing.RetryingTableService;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
@@ -25,7 +28,9 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,12 +43,17 @@ public final class AsyncCatalog {
   private static final long PART_CACHE_BYTE_COUNT = 32 << 20;
   private static final int LIST_CONCURRENCY = 32;
 
+  /** A waiting read holds about 1 KiB, so one table's take at most an eighth of the heap. */
+  private static final int MAX_WAITING_READ_COUNT =
+      Ints.saturatedCast(Runtime.getRuntime().maxMemory() / (8 << 10));
+
   private final Scheduler scheduler;
   private final ObjectStore warehouse;
   private final Supplier<TableService> services;
   private final ClientSettings settings;
   private final LeaseManager leases;
   private final PartCache partCache;
+  private final Map<String, ReadWindow> readWindows = new MapMaker().weakValues().makeMap();
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
   public AsyncCatalog(
@@ -80,7 +90,7 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<AsyncTable> createTable(String name, TableDefinition definition) {
-    TableService service = createService(scheduler);
+    TableService service = createService(name, scheduler);
     return readHead(service, name)
         .thenCompose(
             head -> {
@@ -119,7 +129,7 @@ public final class AsyncCatalog {
 
   /** Loads a handle whose renewals and retries are timed by {@code handleScheduler}. */
   public CompletableFuture<AsyncTable> loadTable(String name, Scheduler handleScheduler) {
-    TableService service = createService(handleScheduler);
+    TableService service = createService(name, handleScheduler);
     return readHead(service, name)
         .thenApply(
             head -> {
@@ -152,7 +162,7 @@ public final class AsyncCatalog {
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
   public CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
     String name = engine.getName();
-    TableService service = createService(scheduler);
+    TableService service = createService(name, scheduler);
     return Failures.callTranslated(
         () ->
             readHead(service, name)
@@ -186,7 +196,7 @@ public final class AsyncCatalog {
             directories,
             LIST_CONCURRENCY,
             name ->
-                readHead(createService(scheduler), name)
+                readHead(createService(name, scheduler), name)
                     .thenApply(
                         head -> {
                           checkArgument(
@@ -221,7 +231,7 @@ public final class AsyncCatalog {
       return completedFuture(Optional.empty());
     }
     return Futures.recoverFailure(
-        readHead(createService(scheduler), name)
+        readHead(createService(name, scheduler), name)
             .thenApply(head -> head.getExists() ? Optional.of(name) : Optional.empty()),
         PermissionDeniedException.class,
         denied -> completedFuture(Optional.empty()));
@@ -239,9 +249,12 @@ public final class AsyncCatalog {
         "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
   }
 
-  private TableService createService(Scheduler handleScheduler) {
-    return new RetryingTableService(
-        services.get(), handleScheduler, settings.requestTimeout(), this::describeDelay);
+  private TableService createService(String name, Scheduler handleScheduler) {
+    Duration timeout = settings.requestTimeout();
+    return new HandleService(
+        new RetryingTableService(services.get(), handleScheduler, timeout, this::describeDelay),
+        readWindows.computeIfAbsent(
+            name, table -> new ReadWindow(table, scheduler, timeout, MAX_WAITING_READ_COUNT)));
   }
 
   private String describeDelay() {

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,20 +104,23 @@ final class DashboardJob {
                   }
                   ReadCall.Consistency mode =
                       version.isPresent() ? ReadCall.Consistency.TIME_TRAVEL : consistency;
-                  context
-                      .digesters()
-                      .execute(
-                          () ->
-                              recordScan(
-                                  new ReadCall(
-                                      dashboard.id(),
-                                      mode,
-                                      query,
-                                      sentNanos,
-                                      answeredNanos,
-                                      version.orElse(answer.version()),
-                                      answer.digestSupplier().get()),
-                                  sample));
+                  // A queue of small answers would cost more than their digests, and has no bound.
+                  Executor digester =
+                      sample.kind == CallSample.Kind.PARTITION_PLAN
+                          ? Runnable::run
+                          : context.digesters();
+                  digester.execute(
+                      () ->
+                          recordScan(
+                              new ReadCall(
+                                  dashboard.id(),
+                                  mode,
+                                  query,
+                                  sentNanos,
+                                  answeredNanos,
+                                  version.orElse(answer.version()),
+                                  answer.digestSupplier().get()),
+                              sample));
                 });
   }
 

@@ -66,11 +66,21 @@ public final class LatencyReport {
     return fields;
   }
 
-  /** Writes one CSV row for each kind of call and each half second in which such calls were due. */
+  /**
+   * Writes one CSV row for each kind of call and each half second in which such calls were due.
+   * {@code finished_count} counts the calls that finished then, whenever they were due.
+   */
   public void writeTimeSeries(Path file) throws IOException {
     List<String> rows =
-        new ArrayList<>(List.of("kind,time_s,count,failed_count,p50_ms,p99_ms,max_ms"));
+        new ArrayList<>(
+            List.of("kind,time_s,count,failed_count,p50_ms,p99_ms,max_ms,finished_count"));
     for (CallSample.Kind kind : CallSample.Kind.values()) {
+      Map<Long, Long> finishedCounts =
+          streamCalls(kind)
+              .filter(CallSample::isFinished)
+              .collect(
+                  Collectors.groupingBy(
+                      call -> call.finishedNanos / Seconds.toNanos(0.5), Collectors.counting()));
       streamCalls(kind)
           .collect(
               Collectors.groupingBy(
@@ -79,12 +89,16 @@ public final class LatencyReport {
               (bucket, bucketCalls) ->
                   rows.add(
                       formatRow(
-                          kind, bucket / 2.0, Summary.summarizeCalls(bucketCalls.stream(), 0.5))));
+                          kind,
+                          bucket / 2.0,
+                          Summary.summarizeCalls(bucketCalls.stream(), 0.5),
+                          finishedCounts.getOrDefault(bucket, 0L))));
     }
     Files.write(file, rows);
   }
 
-  private static String formatRow(CallSample.Kind kind, double timeS, Summary summary) {
+  private static String formatRow(
+      CallSample.Kind kind, double timeS, Summary summary, long finishedCount) {
     return Stream.of(
             formatName(kind),
             timeS,
@@ -92,7 +106,8 @@ public final class LatencyReport {
             summary.failedCount(),
             summary.p50Ms(),
             summary.p99Ms(),
-            summary.maxMs())
+            summary.maxMs(),
+            finishedCount)
         .map(value -> Objects.toString(value, ""))
         .collect(Collectors.joining(","));
   }

@@ -11,7 +11,8 @@ record EngineResources(
     Scheduler scheduler,
     PartCache partCache,
     LogCache logCache,
-    StoreProbe storeProbe) {
+    StoreProbe storeProbe,
+    PlanQueue planQueue) {
 
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
@@ -24,6 +25,7 @@ record EngineResources(
         scheduler,
         new PartCache(settings.cacheByteCount() - logByteCount, partByteCount),
         new LogCache(logByteCount),
-        new StoreProbe());
+        new StoreProbe(),
+        new PlanQueue(scheduler));
   }
 }

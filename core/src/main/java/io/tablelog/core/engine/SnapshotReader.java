@@ -32,34 +32,43 @@ final class SnapshotReader {
   private final HeadProbe probe;
   private final VersionResolver versions;
   private final LogReader log;
+  private final PlanQueue planQueue;
 
-  SnapshotReader(LogFollower follower, HeadProbe probe, VersionResolver versions, LogReader log) {
+  SnapshotReader(
+      LogFollower follower,
+      HeadProbe probe,
+      VersionResolver versions,
+      LogReader log,
+      PlanQueue planQueue) {
     this.follower = follower;
     this.probe = probe;
     this.versions = versions;
     this.log = log;
+    this.planQueue = planQueue;
   }
 
   CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
     if (!request.getResumeToken().isEmpty() && !request.hasVersion()) {
       throw new IllegalArgumentException("resumeToken requires the version of the first page");
     }
+    planQueue.checkCapacity();
     Optional<BoundPredicate> predicate =
         request.hasPredicate()
             ? Optional.of(BoundPredicate.fromProto(request.getPredicate()))
             : Optional.empty();
     return switch (request.getSelectorCase()) {
       case SELECTOR_NOT_SET ->
-          probe.confirmHead().thenCompose(state -> readHead(request, predicate));
+          probe.confirmHead(planQueue).thenCompose(state -> readHead(request, predicate));
       case MAX_STALENESS_MS ->
           reachVersion(request.getMinimumVersion(), Duration.ofMillis(request.getMaxStalenessMs()))
-              .thenCompose(state -> readHead(request, predicate));
+              .thenComposeAsync(state -> readHead(request, predicate), planQueue);
       case VERSION ->
           reachVersion(request.getVersion(), RETENTION_STALENESS)
-              .thenCompose(state -> readVersion(request, predicate, request.getVersion()));
+              .thenComposeAsync(
+                  state -> readVersion(request, predicate, request.getVersion()), planQueue);
       case TIMESTAMP_MS ->
           findVersionAt(request.getTimestampMs())
-              .thenCompose(version -> readVersion(request, predicate, version));
+              .thenComposeAsync(version -> readVersion(request, predicate, version), planQueue);
     };
   }
 

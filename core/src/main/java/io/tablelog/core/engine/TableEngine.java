@@ -84,7 +84,7 @@ public final class TableEngine implements TableService {
     probe = new HeadProbe(follower, scheduler);
     versions = new VersionResolver(follower, probe, log, loader);
     history = new HistoryChecker(follower, probe, versions, log, parts);
-    reader = new SnapshotReader(follower, probe, versions, log);
+    reader = new SnapshotReader(follower, probe, versions, log, resources.planQueue());
     checkpointer = new Checkpointer(follower, loader, parts, settings, this::commitRecord);
     commitLoop =
         new CommitLoop(

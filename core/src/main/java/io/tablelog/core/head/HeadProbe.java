@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,11 @@ public final class HeadProbe {
 
   /** Returns a state that includes every object created before this call. */
   public CompletableFuture<TableState> confirmHead() {
+    return confirmHead(scheduler);
+  }
+
+  /** Like {@link #confirmHead()}, but the future completes on {@code executor}. */
+  public CompletableFuture<TableState> confirmHead(Executor executor) {
     CompletableFuture<Void> confirmed;
     synchronized (this) {
       if (waiting == null) {
@@ -74,7 +80,7 @@ public final class HeadProbe {
       confirmed = waiting;
     }
     startProbeIfDue();
-    return confirmed.thenApplyAsync(unused -> follower.getState(), scheduler);
+    return confirmed.thenApplyAsync(unused -> follower.getState(), executor);
   }
 
   /** Returns a state that includes every object created over {@code maxStaleness} ago. */

@@ -18,6 +18,7 @@ import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,14 +85,37 @@ public final class RetryingTableService implements TableService {
     return retryCall(request.getTable(), () -> delegate.readSnapshot(request));
   }
 
+  /**
+   * Reads with a shorter timeout, and passes each attempt's failure, or null for a success, to
+   * {@code attemptListener}.
+   */
+  public CompletableFuture<ReadResponse> readSnapshot(
+      ReadRequest request,
+      Duration remainingTimeout,
+      Consumer<@Nullable Throwable> attemptListener) {
+    return retryCall(
+        request.getTable(),
+        remainingTimeout,
+        () ->
+            delegate
+                .readSnapshot(request)
+                .whenComplete((response, failure) -> attemptListener.accept(failure)));
+  }
+
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
     return retryCall(request.getTable(), () -> delegate.readChanges(request));
   }
 
   private <R> CompletableFuture<R> retryCall(String table, Supplier<CompletableFuture<R>> attempt) {
+    return retryCall(table, timeout, attempt);
+  }
+
+  private <R> CompletableFuture<R> retryCall(
+      String table, Duration remainingTimeout, Supplier<CompletableFuture<R>> attempt) {
     RetriedCall<R> call = new RetriedCall<>(attempt);
-    Scheduler.Cancellable deadline = scheduler.scheduleTask(timeout, () -> call.expireCall(table));
+    Scheduler.Cancellable deadline =
+        scheduler.scheduleTask(remainingTimeout, () -> call.expireCall(table));
     call.sendAttempt(INITIAL_BACKOFF);
     return call.result.whenComplete((response, failure) -> deadline.cancelTask());
   }

@@ -29,6 +29,11 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} after {@code delay}. */
   Cancellable scheduleTask(Duration delay, Runnable task);
 
+  /** Returns how many tasks of {@link #execute} can run at once. */
+  default int getThreadCount() {
+    return 1;
+  }
+
   /** Returns the executor for long computations, which must not delay commits. */
   Executor getBackgroundExecutor();
 

@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** The scheduler of a real process. Its threads are daemons, shared by all users in the JVM. */
@@ -18,7 +19,7 @@ public final class SystemScheduler implements Scheduler {
 
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
-  private final Executor foreground = createPool("task", 1);
+  private final ThreadPoolExecutor foreground = createPool("task", 1);
   private final Executor background = createPool("background", 2);
   private final ThreadLocal<SplittableRandom> random;
 
@@ -62,13 +63,24 @@ public final class SystemScheduler implements Scheduler {
   }
 
   @Override
+  public int getThreadCount() {
+    return foreground.getCorePoolSize();
+  }
+
+  @Override
   public Executor getBackgroundExecutor() {
     return background;
   }
 
-  private static Executor createPool(String name, int processorsPerThread) {
+  private static ThreadPoolExecutor createPool(String name, int processorsPerThread) {
     int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / processorsPerThread);
-    return Executors.newFixedThreadPool(threadCount, createThreadFactory(name));
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        createThreadFactory(name));
   }
 
   private static ThreadFactory createThreadFactory(String name) {

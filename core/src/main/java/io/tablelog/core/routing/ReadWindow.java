@@ -1,0 +1,154 @@
+package io.tablelog.core.routing;
+
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the reads of one table that a catalog has in progress, retries included. Further reads
+ * wait here, where they cost the servers nothing and hold no response. The limit shrinks while
+ * servers report overload. Thread-safe.
+ */
+public final class ReadWindow {
+  /** Enough for 20,000 linearizable plans a second. */
+  static final int MAX_SIZE = 1024;
+
+  /**
+   * Once the oldest read has waited this long, the newest goes first. In arrival order, every read
+   * would wait for the whole backlog, even after the overload has ended.
+   */
+  static final Duration MAX_ORDERED_WAIT = Duration.ofSeconds(1);
+
+  private record WaitingRead(
+      Function<Duration, CompletableFuture<ReadResponse>> send,
+      long arrivalNanos,
+      CompletableFuture<ReadResponse> result) {}
+
+  private final String table;
+  private final Scheduler scheduler;
+  private final Duration timeout;
+  private final int maxWaitingCount;
+  private final Deque<WaitingRead> waiting = new ArrayDeque<>();
+  private double size = MAX_SIZE;
+  private int runningCount;
+  private Scheduler.@Nullable Cancellable expiryTimer;
+
+  public ReadWindow(String table, Scheduler scheduler, Duration timeout, int maxWaitingCount) {
+    this.table = table;
+    this.scheduler = scheduler;
+    this.timeout = timeout;
+    this.maxWaitingCount = maxWaitingCount;
+  }
+
+  /**
+   * Calls {@code send} with the rest of the timeout, when the window has capacity. Fails with
+   * OVERLOADED if the timeout ends first, or if this is the oldest of too many waiting reads.
+   */
+  public CompletableFuture<ReadResponse> submitRead(
+      Function<Duration, CompletableFuture<ReadResponse>> send) {
+    WaitingRead read = new WaitingRead(send, scheduler.getNanoTime(), new CompletableFuture<>());
+    WaitingRead evicted = null;
+    boolean startsNow;
+    synchronized (this) {
+      startsNow = waiting.isEmpty() && runningCount < size;
+      if (startsNow) {
+        runningCount++;
+      } else {
+        waiting.addLast(read);
+        evicted = waiting.size() > maxWaitingCount ? waiting.removeFirst() : null;
+        scheduleExpiry();
+      }
+    }
+    if (startsNow) {
+      startRead(read, timeout);
+    } else if (evicted != null) {
+      failRead(evicted, "more than " + maxWaitingCount + " reads are waiting in this client");
+    }
+    return read.result();
+  }
+
+  /**
+   * Adapts the size to the outcome of one attempt. A larger window grows less with each success, so
+   * clients converge to equal shares, at which one attempt in {@code sqrt(size)} is refused.
+   */
+  public synchronized void recordAttempt(@Nullable Throwable failure) {
+    if (failure == null) {
+      size = Math.min(MAX_SIZE, size + 1 / Math.sqrt(size));
+    } else if (Futures.unwrapFailure(failure) instanceof ServiceException refusal
+        && refusal.getCode() == ServiceException.Code.OVERLOADED) {
+      size = Math.max(1, size - 1);
+    }
+  }
+
+  private void startRead(WaitingRead read, Duration remainingTimeout) {
+    var unused =
+        Futures.callOperation(() -> read.send().apply(remainingTimeout))
+            .whenComplete(
+                (response, failure) -> {
+                  releaseSlot();
+                  if (failure == null) {
+                    read.result().complete(response);
+                  } else {
+                    read.result().completeExceptionally(failure);
+                  }
+                });
+  }
+
+  private synchronized void releaseSlot() {
+    runningCount--;
+    while (!waiting.isEmpty() && runningCount < size) {
+      runningCount++;
+      boolean isOrdered = measureWait(waiting.getFirst()).compareTo(MAX_ORDERED_WAIT) < 0;
+      WaitingRead next = isOrdered ? waiting.removeFirst() : waiting.removeLast();
+      // Reads that complete at once would otherwise recurse through the whole backlog.
+      scheduler.execute(() -> startRead(next, timeout.minus(measureWait(next))));
+    }
+    if (waiting.isEmpty() && expiryTimer != null) {
+      expiryTimer.cancelTask();
+      expiryTimer = null;
+    }
+  }
+
+  private synchronized void scheduleExpiry() {
+    if (expiryTimer == null && !waiting.isEmpty()) {
+      expiryTimer =
+          scheduler.scheduleTask(timeout.minus(measureWait(waiting.getFirst())), this::expireReads);
+    }
+  }
+
+  private void expireReads() {
+    List<WaitingRead> expired = new ArrayList<>();
+    synchronized (this) {
+      while (!waiting.isEmpty() && measureWait(waiting.getFirst()).compareTo(timeout) >= 0) {
+        expired.add(waiting.removeFirst());
+      }
+      expiryTimer = null;
+      scheduleExpiry();
+    }
+    for (WaitingRead read : expired) {
+      failRead(
+          read,
+          "the read was not sent within the request timeout of " + timeout.toMillis() + " ms");
+    }
+  }
+
+  private Duration measureWait(WaitingRead read) {
+    return Duration.ofNanos(scheduler.getNanoTime() - read.arrivalNanos());
+  }
+
+  private void failRead(WaitingRead read, String reason) {
+    read.result()
+        .completeExceptionally(
+            new ServiceException(
+                ServiceException.Code.OVERLOADED, "Table " + table + " is overloaded: " + reason));
+  }
+}

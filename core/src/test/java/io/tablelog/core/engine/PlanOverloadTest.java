@@ -1,0 +1,74 @@
+package io.tablelog.core.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.ManualScheduler;
+import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Plans arrive while the engine's only thread takes no step. */
+class PlanOverloadTest {
+  private static final ReadRequest PLAN =
+      ReadRequest.newBuilder()
+          .setMaxStalenessMs(60_000)
+          .setPredicate(TestTable.bindPredicate(Predicates.equal("day", 1L)))
+          .build();
+
+  private final TestTable table = new TestTable();
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final TableEngine engine =
+      new EnginePool(table.store, scheduler, EngineSettings.createDefault())
+          .getEngine(TestTable.NAME);
+
+  @BeforeEach
+  void loadTable() {
+    var unused =
+        engine.submitCommit(table.createAppend("writer", 1, table.createFiles(1, 3)).build());
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void refusesPlansBeyondTheQueueAtOnceAndRecovers() {
+    List<CompletableFuture<ReadResponse>> queued = sendPlans(PlanQueue.CAPACITY_PER_THREAD);
+    assertThatThrownBy(() -> engine.readSnapshot(PLAN).getNow(null))
+        .cause()
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ServiceException.Code.OVERLOADED));
+
+    scheduler.runFor(Duration.ZERO);
+    List<CompletableFuture<ReadResponse>> later = sendPlans(1);
+    scheduler.runFor(Duration.ZERO);
+    assertThat(Stream.concat(queued.stream(), later.stream()))
+        .allSatisfy(plan -> assertThat(plan.getNow(null).getFileCount()).isEqualTo(3));
+  }
+
+  @Test
+  void commitsBeforeTheBacklogOfPlans() {
+    List<CompletableFuture<ReadResponse>> plans = sendPlans(PlanQueue.CAPACITY_PER_THREAD);
+    CompletableFuture<Long> earlierPlanCount =
+        engine
+            .submitCommit(table.createAppend("writer", 2, table.createFiles(1, 1)).build())
+            .thenApply(
+                response -> {
+                  assertThat(response.hasAccepted()).isTrue();
+                  return plans.stream().filter(CompletableFuture::isDone).count();
+                });
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(earlierPlanCount.getNow(Long.MAX_VALUE)).isLessThan(plans.size() / 4);
+    assertThat(plans).allSatisfy(plan -> assertThat(plan).isCompleted());
+  }
+
+  private List<CompletableFuture<ReadResponse>> sendPlans(int planCount) {
+    return Stream.generate(() -> engine.readSnapshot(PLAN)).limit(planCount).toList();
+  }
+}

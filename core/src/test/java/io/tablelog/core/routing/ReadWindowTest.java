@@ -1,0 +1,125 @@
+package io.tablelog.core.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.ManualScheduler;
+import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReadWindowTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_WAITING_COUNT = 100_000;
+  private static final ReadResponse RESPONSE = ReadResponse.getDefaultInstance();
+
+  private record SentRead(
+      String name, Duration timeout, CompletableFuture<ReadResponse> response) {}
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ReadWindow window = new ReadWindow("events", scheduler, TIMEOUT, MAX_WAITING_COUNT);
+  private final Deque<SentRead> sentReads = new ArrayDeque<>();
+
+  @Test
+  void sendsABurstInArrivalOrderAsSlotsBecomeFree() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    submitReads("first", 1);
+    submitReads("second", 1);
+    assertThat(sentReads).hasSize(ReadWindow.MAX_SIZE);
+
+    scheduler.runFor(Duration.ofMillis(100));
+    answerOldestRead();
+    assertThat(sentReads).hasSize(ReadWindow.MAX_SIZE);
+    assertThat(sentReads.getLast().name()).isEqualTo("first");
+    assertThat(sentReads.getLast().timeout()).isEqualTo(TIMEOUT.minusMillis(100));
+  }
+
+  @Test
+  void sendsANewReadBeforeAnOldBacklogAndThenDrainsIt() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    List<CompletableFuture<ReadResponse>> backlog = submitReads("backlog", 100);
+    scheduler.runFor(ReadWindow.MAX_ORDERED_WAIT);
+    submitReads("new", 1);
+    answerOldestRead();
+    assertThat(sentReads.getLast().name()).isEqualTo("new");
+
+    while (!sentReads.isEmpty()) {
+      answerOldestRead();
+    }
+    assertThat(backlog).allSatisfy(read -> assertThat(read).isCompletedWithValue(RESPONSE));
+    assertThat(scheduler.countTasks()).isZero();
+  }
+
+  @Test
+  void failsTheOldestReadWhenTooManyWait() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    List<CompletableFuture<ReadResponse>> reads = submitReads("waiting", MAX_WAITING_COUNT + 1);
+    assertThatThrownBy(() -> reads.get(0).getNow(RESPONSE))
+        .hasMessageContaining("more than 100000 reads are waiting");
+    assertThat(reads.get(1)).isNotDone();
+  }
+
+  @Test
+  void failsEachWaitingReadAtItsOwnTimeout() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    CompletableFuture<ReadResponse> first = submitReads("first", 1).get(0);
+    scheduler.runFor(Duration.ofSeconds(5));
+    CompletableFuture<ReadResponse> second = submitReads("second", 1).get(0);
+    scheduler.runFor(TIMEOUT.minusSeconds(5));
+    assertThatThrownBy(() -> first.getNow(RESPONSE)).hasMessageContaining("timeout of 60000 ms");
+    assertThat(second).isNotDone();
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(second).isCompletedExceptionally();
+  }
+
+  @Test
+  void shrinksOnOverloadAndGrowsOnSuccess() {
+    for (int index = 0; index < 2 * ReadWindow.MAX_SIZE; index++) {
+      window.recordAttempt(new ServiceException(ServiceException.Code.OVERLOADED, "injected"));
+    }
+    submitReads("read", 2 * ReadWindow.MAX_SIZE);
+    assertThat(sentReads).hasSize(1);
+
+    for (int index = 0; index < 25 * ReadWindow.MAX_SIZE; index++) {
+      window.recordAttempt(null);
+    }
+    answerOldestRead();
+    assertThat(sentReads).hasSize(ReadWindow.MAX_SIZE);
+  }
+
+  @Test
+  void drainsReadsThatCompleteAtOnceWithoutRecursion() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    List<CompletableFuture<ReadResponse>> reads = new ArrayList<>();
+    for (int index = 0; index < MAX_WAITING_COUNT; index++) {
+      reads.add(window.submitRead(timeout -> completedFuture(RESPONSE)));
+    }
+    answerOldestRead();
+    assertThat(reads).allMatch(read -> RESPONSE.equals(read.getNow(null)));
+  }
+
+  private List<CompletableFuture<ReadResponse>> submitReads(String name, int readCount) {
+    List<CompletableFuture<ReadResponse>> results = new ArrayList<>();
+    for (int index = 0; index < readCount; index++) {
+      results.add(
+          window.submitRead(
+              timeout -> {
+                sentReads.add(new SentRead(name, timeout, new CompletableFuture<>()));
+                return sentReads.getLast().response();
+              }));
+    }
+    return results;
+  }
+
+  private void answerOldestRead() {
+    sentReads.removeFirst().response().complete(RESPONSE);
+    scheduler.runFor(Duration.ZERO);
+  }
+}
