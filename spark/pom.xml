@@ -34,6 +34,12 @@
       </dependency>
       <dependency>
         <groupId>org.apache.parquet</groupId>
+        <artifactId>parquet-column</artifactId>
+        <version>1.16.0</version>
+        <scope>provided</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-format-structures</artifactId>
         <version>1.16.0</version>
         <scope>provided</scope>
@@ -79,6 +85,7 @@
                   <exclude>com.fasterxml.jackson.*:*</exclude>
                   <exclude>com.github.luben:*</exclude>
                   <exclude>commons-logging:*</exclude>
+                  <exclude>io.airlift:*</exclude>
                   <exclude>org.apache.parquet:*</exclude>
                   <exclude>org.slf4j:*</exclude>
                 </excludes>

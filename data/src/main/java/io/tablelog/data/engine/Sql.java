@@ -11,6 +11,7 @@ import io.tablelog.core.schema.Type;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,16 @@ import java.util.stream.IntStream;
 /** Writes names, text and types in DuckDB's syntax. */
 public final class Sql {
   private Sql() {}
+
+  /**
+   * Returns the column at {@code index} of {@link #formatPositionalNames}. One of {@code
+   * misleadingIndexes} passes through a lambda, which hides its Parquet bounds from the optimizer.
+   */
+  public static String formatParquetColumn(int index, Set<Integer> misleadingIndexes) {
+    return misleadingIndexes.contains(index)
+        ? "list_transform([c" + index + "], lambda hidden: hidden)[1]"
+        : "c" + index;
+  }
 
   public static String quoteName(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';

@@ -14,6 +14,7 @@ import io.tablelog.data.engine.Sql;
 import io.tablelog.jobs.parquet.ParquetField;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.parquet.format.LogicalType;
 
 /** Writes the expressions that read a stored file under the current schema, by field id. */
@@ -26,14 +27,19 @@ final class ColumnProjection {
     this.hasFieldIds = hasFieldIds;
   }
 
-  /** Returns the expression for {@code field} over columns named c0, c1, ..., if it is stored. */
-  Optional<String> projectColumn(ParquetField root, Field field) {
+  /**
+   * Returns the expression for {@code field} over columns named c0, c1, ..., if it is stored.
+   *
+   * @param misleadingIndexes the columns whose bounds DuckDB must not use
+   */
+  Optional<String> projectColumn(ParquetField root, Set<Integer> misleadingIndexes, Field field) {
     return root.findChild(field, definition, hasFieldIds)
         .map(
-            stored ->
-                Sql.formatCast(
-                    projectValue("c" + root.children().indexOf(stored), stored, field),
-                    field.type()));
+            stored -> {
+              String value =
+                  Sql.formatParquetColumn(root.children().indexOf(stored), misleadingIndexes);
+              return Sql.formatCast(projectValue(value, stored, field), field.type());
+            });
   }
 
   private String projectValue(String value, ParquetField stored, Field field) {

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,7 +48,7 @@ public final class LocalFiles implements AutoCloseable {
   private record LocalFile(Path path, Layout layout) {}
 
   /** Files with equal layouts are read by one scan. */
-  private record Layout(ParquetField root, boolean hasFieldIds) {}
+  private record Layout(ParquetField root, Set<Integer> misleadingIndexes, boolean hasFieldIds) {}
 
   /** Makes {@code files} readable under {@code definition}. */
   public LocalFiles(
@@ -112,7 +113,8 @@ public final class LocalFiles implements AutoCloseable {
               .formatted(file.getPath(), footer.getRowCount(), file.getRowCount()),
           null);
     }
-    return new Layout(footer.getRoot(), file.hasFieldIds());
+    return new Layout(
+        footer.getRoot(), footer.findColumnsWithMisleadingBounds(), file.hasFieldIds());
   }
 
   /** Returns a query for the rows of {@code files}, with the table's columns. */
@@ -164,7 +166,8 @@ public final class LocalFiles implements AutoCloseable {
   private String selectColumn(Layout layout, List<DataFile> files, Field field) {
     int partitionIndex = definition.getPartitionFieldIds().indexOf(field.id());
     Optional<String> stored =
-        new ColumnProjection(definition, layout.hasFieldIds()).projectColumn(layout.root(), field);
+        new ColumnProjection(definition, layout.hasFieldIds())
+            .projectColumn(layout.root(), layout.misleadingIndexes(), field);
     if (stored.isPresent() || partitionIndex < 0) {
       return stored.orElse(Sql.formatNull(field.type()));
     }

@@ -2,13 +2,16 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.data.engine.Sql.quoteText;
+import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.jobs.parquet.FileRanges;
 import io.tablelog.jobs.parquet.ParquetFooter;
+import io.tablelog.jobs.parquet.ValueChecks;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Array;
@@ -37,10 +40,8 @@ final class InputFileOpener {
   InputFile openFile(Path path) {
     checkArgument(Files.isRegularFile(path), "%s does not exist or is not a regular file", path);
     String format = options.format().isEmpty() ? getFormat(path) : options.format();
-    if (format.equals("parquet")) {
-      // Names a file that is not Parquet more clearly than DuckDB does.
-      var unused = ParquetFooter.readFile(path);
-    }
+    // The footer's reader names a file that is not Parquet more clearly than DuckDB does.
+    ParquetFooter footer = format.equals("parquet") ? ParquetFooter.readFile(path) : null;
     Path readable =
         format.equals("parquet")
             ? path
@@ -48,7 +49,7 @@ final class InputFileOpener {
     try {
       InputFile.Layout layout =
           switch (format) {
-            case "parquet" -> describeParquet(readable);
+            case "parquet" -> describeParquet(readable, requireNonNull(footer));
             case "csv" -> describeCsv(readable);
             default -> describeJsonLines(readable);
           };
@@ -73,7 +74,9 @@ final class InputFileOpener {
     };
   }
 
-  private InputFile.Layout describeParquet(Path path) {
+  private InputFile.Layout describeParquet(Path path, ParquetFooter footer) {
+    ValueChecks.planForCopy(footer).runChecks(FileRanges.ofFile(path));
+    Set<Integer> misleadingIndexes = footer.findColumnsWithMisleadingBounds();
     String reader = ", hive_partitioning = false, can_have_nan = true, int96_as = 'struct')";
     List<InputFile.Column> columns = new ArrayList<>();
     session
@@ -82,7 +85,9 @@ final class InputFileOpener {
             (name, type) ->
                 columns.add(
                     new InputFile.Column(
-                        name, "c" + columns.size(), InputType.parseName(session, type))));
+                        name,
+                        Sql.formatParquetColumn(columns.size(), misleadingIndexes),
+                        InputType.parseName(session, type))));
     return new InputFile.Layout(
         "FROM read_parquet(",
         reader + " AS f(" + Sql.formatPositionalNames(columns.size()) + ")",

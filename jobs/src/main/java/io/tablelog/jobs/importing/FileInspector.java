@@ -2,8 +2,10 @@ package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
@@ -11,22 +13,42 @@ import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.parquet.FileRanges;
 import io.tablelog.jobs.parquet.ParquetField;
 import io.tablelog.jobs.parquet.ParquetFooter;
 import io.tablelog.jobs.parquet.ParquetTypes;
+import io.tablelog.jobs.parquet.ValueChecks;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that an existing Parquet file can be read as part of a table, and describes it. */
 public final class FileInspector {
-  /** From these values on, Spark's legacy calendar agrees with the one that Parquet specifies. */
-  private static final Map<Type, String> CALENDAR_LIMITS =
-      Map.of(PrimitiveType.DATE, "1582-10-15", PrimitiveType.TIMESTAMP, "1900-01-01");
+  private static final int SCAN_CONCURRENCY = 32;
+
+  /** Runs the checks that read values, which block. Idle threads end. */
+  private static final ThreadPoolExecutor SCAN_EXECUTOR =
+      new ThreadPoolExecutor(
+          SCAN_CONCURRENCY,
+          SCAN_CONCURRENCY,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-import-%d").build());
+
+  static {
+    SCAN_EXECUTOR.allowCoreThreadTimeOut(true);
+  }
 
   private final TableDefinition definition;
   private final ParquetFooter footer;
@@ -38,23 +60,51 @@ public final class FileInspector {
   }
 
   /**
-   * Describes one file.
+   * Reads one file's footer, and the values about which that leaves a doubt, and describes the
+   * file. The future fails with {@link IllegalArgumentException} if reading the file would lose or
+   * change a value.
    *
    * @param directory the absolute location being imported, without a trailing slash
    * @param key the file's path below {@code directory}
-   * @throws IllegalArgumentException if reading the file would lose or change a value
    */
-  public static DataFile inspectFile(
-      TableDefinition definition, String directory, String key, ParquetFooter footer) {
+  public static CompletableFuture<DataFile> inspectFile(
+      FileStores stores, TableDefinition definition, String directory, String key, long byteCount) {
     String location = directory + "/" + key;
-    try {
-      return new FileInspector(definition, footer).describeFile(key).setPath(location).build();
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("Cannot import " + location + ": " + e.getMessage(), e);
-    }
+    FileStores.StoredFile stored = stores.resolveLocation(location);
+    return ParquetFooter.readObject(stored.store(), stored.key(), byteCount)
+        .thenCompose(
+            footer ->
+                CompletableFuture.completedFuture(new FileInspector(definition, footer))
+                    .thenCompose(inspector -> inspector.checkFile(stored, key))
+                    .handle(
+                        (builder, failure) -> {
+                          if (failure != null) {
+                            throw describeFailure(location, Futures.unwrapFailure(failure));
+                          }
+                          return builder.setPath(location).build();
+                        }));
+  }
+
+  private static RuntimeException describeFailure(String location, Throwable failure) {
+    return failure instanceof IllegalArgumentException
+        ? new IllegalArgumentException(
+            "Cannot import " + location + ": " + failure.getMessage(), failure)
+        : new CompletionException(failure);
+  }
+
+  private CompletableFuture<DataFile.Builder> checkFile(FileStores.StoredFile stored, String key) {
+    DataFile.Builder builder = describeFile(key);
+    ValueChecks checks = ValueChecks.planForImport(footer);
+    return checks.isEmpty()
+        ? CompletableFuture.completedFuture(builder)
+        : CompletableFuture.runAsync(
+                () -> checks.runChecks(FileRanges.ofObject(stored.store(), stored.key())),
+                SCAN_EXECUTOR)
+            .thenApply(unused -> builder);
   }
 
   private DataFile.Builder describeFile(String key) {
+    TableFormat.checkFooter(footer.getWriter());
     checkMembers(footer.getRoot(), Schema.ROOT_ID, definition.getSchema().getFields());
     Map<Integer, String> pathTexts = new HashMap<>();
     HivePaths.parsePartitionTexts(key)
@@ -64,6 +114,13 @@ public final class FileInspector {
               checkArgument(
                   definition.getPartitionFieldIds().contains(fieldId),
                   "the table is not partitioned by '%s'",
+                  name);
+              checkArgument(
+                  !footer.getWriter().mayWriteNullAsText()
+                      || definition.getSchema().getField(fieldId).type() != PrimitiveType.STRING
+                      || !("/" + key).contains("/" + name + "=NULL/"),
+                  "DuckDB before 2.0 may write a null and the string 'NULL' to the same directory; rename it to %s=__HIVE_DEFAULT_PARTITION__ for null, or %s=%4EULL for the string",
+                  name,
                   name);
               pathTexts.put(fieldId, text);
             });
@@ -130,27 +187,12 @@ public final class FileInspector {
                 && footer.computeStatistics(stored, field.id()).nullCount() == 0),
         "required column '%s' may contain nulls",
         field.name());
-    if (topLevel) {
-      checkCalendar(stored, field);
-    }
     if (type instanceof StructType) {
       checkMembers(stored, field.id(), type.getChildren());
     } else {
       for (int index = 0; index < type.getChildren().size(); index++) {
         checkField(stored.children().get(index), type.getChildren().get(index), false);
       }
-    }
-  }
-
-  private void checkCalendar(ParquetField stored, Field field) {
-    String limit = CALENDAR_LIMITS.get(field.type());
-    if (limit != null && footer.usesHybridCalendar()) {
-      Value lower = footer.computeStatistics(stored, field.id()).lowerBound();
-      checkArgument(
-          lower == null || lower.compareTo(Value.of(field.type(), limit)) >= 0,
-          "column '%s' has values before %s in Spark's legacy calendar; insert the file's rows with Spark",
-          field.name(),
-          limit);
     }
   }
 

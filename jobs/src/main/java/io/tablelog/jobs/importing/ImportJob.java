@@ -92,13 +92,10 @@ public final class ImportJob extends Job {
     AtomicLong completedCount = new AtomicLong(files.size());
     Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
         object ->
-            source
-                .readFooter(stores, object)
+            FileInspector.inspectFile(
+                    stores, definition, source.directory(), object.key(), object.byteCount())
                 .thenApply(
-                    footer -> {
-                      DataFile file =
-                          FileInspector.inspectFile(
-                              definition, source.directory(), object.key(), footer);
+                    file -> {
                       journal.recordFile(object, file);
                       progress.reportProgress(
                           "Reading footers",

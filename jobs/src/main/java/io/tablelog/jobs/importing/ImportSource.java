@@ -43,13 +43,6 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
   private static final String FIRST_LOG_KEY = LogFile.getKey(1);
   private static final int LISTING_CONCURRENCY = 32;
 
-  /** Hidden directories whose logs say which of the neighbouring files are live. */
-  private static final Map<String, String> FORMATS_BY_LOG_DIRECTORY =
-      Map.of(
-          "/_delta_log/", "a Delta table",
-          "/.hoodie/", "a Hudi table",
-          "/_spark_metadata/", "the output of a Spark streaming file sink");
-
   /**
    * Lists a directory or an {@code s3://} prefix.
    *
@@ -65,13 +58,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
         String key = "/" + object.key();
         checkArgument(
             !key.endsWith("/" + FIRST_LOG_KEY), "%s contains a Tablelog table", directory);
-        FORMATS_BY_LOG_DIRECTORY.forEach(
-            (logDirectory, format) ->
-                checkArgument(
-                    !key.contains(logDirectory),
-                    "%s contains %s, whose directory also holds files with deleted or uncommitted rows",
-                    directory,
-                    format));
+        TableFormat.checkObject(directory, directory + key);
       }
       List<ObjectInfo> files =
           objects.stream().filter(object -> HivePaths.isDataFile(object.key())).toList();
@@ -105,6 +92,14 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
           "%s is inside the Tablelog table at %s",
           directory,
           ancestor);
+      Transfers.runConcurrently(
+              TableFormat.listMetadataPrefixes(),
+              LISTING_CONCURRENCY,
+              prefix -> log.store().listObjects(stores.resolveLocation(ancestor + prefix).key(), ""))
+          .stream()
+          .flatMap(page -> page.objects().stream())
+          .forEach(
+              object -> TableFormat.checkObject(directory, log.store().getLocation(object.key())));
     }
   }
 
@@ -144,8 +139,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
         .thenApply(unused -> objects);
   }
 
-  /** Reads the footer of one of {@link #files}. */
-  public CompletableFuture<ParquetFooter> readFooter(FileStores stores, ObjectInfo file) {
+  private CompletableFuture<ParquetFooter> readFooter(FileStores stores, ObjectInfo file) {
     FileStores.StoredFile stored = stores.resolveLocation(directory + "/" + file.key());
     return ParquetFooter.readObject(stored.store(), stored.key(), file.byteCount());
   }

@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -28,14 +28,13 @@ final class FooterStatistics {
   private static final Statistics.@Nullable _Fields NAN_COUNT =
       Statistics._Fields.findByName("nan_count");
 
-  private static final Pattern NUMERIC_DECIMAL_WRITERS =
-      Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB");
-
   private final FileMetaData metadata;
+  private final WriterProfile writer;
   private final ParquetField column;
   private final @Nullable Type type;
 
-  FooterStatistics(FileMetaData metadata, ParquetField column) {
+  FooterStatistics(FileMetaData metadata, WriterProfile writer, ParquetField column) {
+    this.writer = writer;
     this.metadata = metadata;
     this.column = column;
     this.type = ParquetTypes.findScalarType(column.element()).orElse(null);
@@ -66,12 +65,27 @@ final class FooterStatistics {
         : new ColumnStatistics(fieldId, nullCount, nanCount, null, null);
   }
 
-  private Statistics getChunkStatistics(RowGroup rowGroup) {
+  /** Returns whether a row group has bounds that an engine may trust although they are wrong. */
+  boolean hasMisleadingBounds() {
+    return metadata.getRow_groups().stream()
+        .map(this::getChunkStatistics)
+        .anyMatch(
+            statistics ->
+                statistics.isSetMin_value()
+                    ? hasUnreliableDecimalOrder()
+                    : statistics.isSetMin() && !hasSignedOrder());
+  }
+
+  ColumnChunk getChunk(RowGroup rowGroup) {
     checkArgument(
         column.leafIndex() < rowGroup.getColumnsSize(),
         "a row group lacks column '%s'",
         column.getName());
-    ColumnMetaData chunk = rowGroup.getColumns().get(column.leafIndex()).getMeta_data();
+    return rowGroup.getColumns().get(column.leafIndex());
+  }
+
+  Statistics getChunkStatistics(RowGroup rowGroup) {
+    ColumnMetaData chunk = getChunk(rowGroup).getMeta_data();
     return chunk != null && chunk.isSetStatistics() ? chunk.getStatistics() : new Statistics();
   }
 
@@ -96,10 +110,10 @@ final class FooterStatistics {
   }
 
   /** Returns the lower and the upper bound, or nothing. */
-  private List<Value> decodeBounds(Statistics statistics) {
+  List<Value> decodeBounds(Statistics statistics) {
     Value lower = null;
     Value upper = null;
-    if (hasUnreliableBounds()) {
+    if (hasUnreliableDecimalOrder()) {
       return List.of();
     }
     if (statistics.isSetMin_value() && statistics.isSetMax_value() && hasKnownOrder()) {
@@ -113,14 +127,8 @@ final class FooterStatistics {
     return valid ? List.of(requireNonNull(lower), requireNonNull(upper)) : List.of();
   }
 
-  /**
-   * Several writers have compared decimals in byte arrays as plain bytes, although they declare the
-   * numeric order: Arrow before 4.0 ("parquet-cpp version"), ClickHouse, arrow-rs and parquet-go.
-   */
-  private boolean hasUnreliableBounds() {
-    return type instanceof DecimalType
-        && isByteArray()
-        && !NUMERIC_DECIMAL_WRITERS.matcher(String.valueOf(metadata.getCreated_by())).lookingAt();
+  boolean hasUnreliableDecimalOrder() {
+    return type instanceof DecimalType && isByteArray() && !writer.comparesDecimalsNumerically();
   }
 
   private boolean isByteArray() {
@@ -138,7 +146,7 @@ final class FooterStatistics {
     return !ParquetTypes.isUnsigned(column.element()) && !isByteArray();
   }
 
-  private @Nullable Value decodeValue(byte[] bytes) {
+  @Nullable Value decodeValue(byte[] bytes) {
     if (type == null) {
       return null;
     }

@@ -64,8 +64,12 @@ public record ParquetField(
 
   /** Builds the root struct from a footer's depth-first list of elements. */
   static ParquetField parseSchema(List<SchemaElement> elements) {
-    ParquetField root = parseElement(elements.iterator(), new AtomicInteger(), 0);
-    return resolveStruct(root);
+    return resolveStruct(parseGroups(elements));
+  }
+
+  /** Builds the tree as it is stored, in which every group is a struct. */
+  static ParquetField parseGroups(List<SchemaElement> elements) {
+    return parseElement(elements.iterator(), new AtomicInteger(), 0);
   }
 
   private static ParquetField parseElement(

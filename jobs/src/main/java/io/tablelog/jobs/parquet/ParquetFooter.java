@@ -15,7 +15,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
@@ -28,11 +30,13 @@ public final class ParquetFooter {
 
   private final FileMetaData metadata;
   private final ParquetField root;
+  private final WriterProfile writer;
   private final long byteCount;
 
   private ParquetFooter(FileMetaData metadata, long byteCount) {
     this.metadata = metadata;
     this.root = ParquetField.parseSchema(metadata.getSchema());
+    this.writer = new WriterProfile(metadata);
     this.byteCount = byteCount;
   }
 
@@ -113,20 +117,28 @@ public final class ParquetFooter {
     return metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
   }
 
-  /** Returns whether Spark wrote old dates in the Julian calendar, as it did before version 3. */
-  public boolean usesHybridCalendar() {
-    return metadata.isSetKey_value_metadata()
-        && metadata.getKey_value_metadata().stream()
-            .anyMatch(
-                entry ->
-                    entry.getKey().equals("org.apache.spark.legacyDateTime")
-                        || (entry.getKey().equals("org.apache.spark.version")
-                            && String.valueOf(entry.getValue()).startsWith("2.")));
+  public WriterProfile getWriter() {
+    return writer;
+  }
+
+  FileMetaData getMetadata() {
+    return metadata;
+  }
+
+  /**
+   * Returns the indexes of the top-level columns whose bounds may be in a wrong order. Old writers
+   * compared strings and decimals as signed bytes.
+   */
+  public Set<Integer> findColumnsWithMisleadingBounds() {
+    return LeafColumn.listLeaves(metadata.getSchema()).stream()
+        .filter(leaf -> new FooterStatistics(metadata, writer, leaf.field()).hasMisleadingBounds())
+        .map(LeafColumn::columnIndex)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Returns the exact counts and untruncated bounds that the footer has for a scalar column. */
   public ColumnStatistics computeStatistics(ParquetField column, int fieldId) {
-    return new FooterStatistics(metadata, column).computeStatistics(fieldId);
+    return new FooterStatistics(metadata, writer, column).computeStatistics(fieldId);
   }
 
   /**

@@ -55,7 +55,8 @@ class FooterStatisticsTest {
     }
     ParquetField root =
         ParquetField.parseSchema(List.of(new SchemaElement("root").setNum_children(1), element));
-    return new FooterStatistics(metadata, root.children().get(0)).computeStatistics(1);
+    return new FooterStatistics(metadata, new WriterProfile(metadata), root.children().get(0))
+        .computeStatistics(1);
   }
 
   private static byte[] encodeLong(long value) {

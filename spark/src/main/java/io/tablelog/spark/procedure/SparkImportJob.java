@@ -13,7 +13,6 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.Transfers;
 import io.tablelog.jobs.importing.FileInspector;
 import io.tablelog.jobs.importing.ImportSource;
-import io.tablelog.jobs.parquet.ParquetFooter;
 import io.tablelog.spark.session.StorageAccess;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
@@ -76,16 +75,13 @@ final class SparkImportJob extends Job {
                 Transfers.runConcurrently(
                         Lists.newArrayList(files),
                         FOOTER_CONCURRENCY,
-                        file -> {
-                          FileStores.StoredFile stored =
-                              storage.getStores().resolveLocation(directory + "/" + file.key());
-                          return ParquetFooter.readObject(
-                                  stored.store(), stored.key(), file.byteCount())
-                              .thenApply(
-                                  footer ->
-                                      FileInspector.inspectFile(
-                                          definition, directory, file.key(), footer));
-                        })
+                        file ->
+                            FileInspector.inspectFile(
+                                storage.getStores(),
+                                definition,
+                                directory,
+                                file.key(),
+                                file.byteCount()))
                     .iterator())
         .filter(file -> file.getRowCount() > 0)
         .collect();

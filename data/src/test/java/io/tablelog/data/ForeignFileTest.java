@@ -1,0 +1,281 @@
+package io.tablelog.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Resources;
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.input.RowSource;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.parquet.format.BoundaryOrder;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Parquet files of other writers, whose values or bounds a plain read would get wrong. */
+class ForeignFileTest extends WarehouseTest {
+  private static final String DECIMALS = "SELECT unnest([1, 200, 300])::DECIMAL(20, 0) AS v";
+
+  /** Changes a footer. Bytes written to {@code body} go between the data and the footer. */
+  private interface FooterEditor {
+    void editFooter(FileMetaData metadata, ByteArrayOutputStream body) throws IOException;
+  }
+
+  private Path copyFixture(String name) throws IOException {
+    return Files.write(
+        Files.createDirectories(directory.resolve("lake")).resolve(name + ".parquet"),
+        Resources.toByteArray(Resources.getResource("fixtures/import/" + name + ".parquet")));
+  }
+
+  private static void editFile(Path path, FooterEditor editor) throws IOException {
+    byte[] bytes = Files.readAllBytes(path);
+    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    int offset = bytes.length - 8 - length;
+    FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes, offset, length));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(bytes, 0, offset);
+    editor.editFooter(metadata, output);
+    int bodyLength = output.size();
+    Util.writeFileMetaData(metadata, output);
+    ByteBuffer trailer = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN);
+    output.write(trailer.putInt(output.size() - bodyLength).put("PAR1".getBytes(UTF_8)).array());
+    Files.write(path, output.toByteArray());
+  }
+
+  private static ColumnChunk getFirstChunk(FileMetaData metadata) {
+    return metadata.getRow_groups().get(0).getColumns().get(0);
+  }
+
+  private static ByteBuffer encodeDecimal(int value) {
+    return ByteBuffer.allocate(16).putLong(8, value);
+  }
+
+  private Table createInferredTable() {
+    return catalog.createTable("t", engine.inferDefinition(directory.resolve("lake").toString()));
+  }
+
+  private void importLake(Table table) {
+    engine.importFiles(table, directory.resolve("lake").toString()).commitWithoutBatchId();
+  }
+
+  private void assertImportIsRefused(Table table, String... expectedTexts) {
+    assertThatThrownBy(() -> importLake(table))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(expectedTexts);
+    assertThat(listFiles(table)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "snappy", "gzip", "zstd", "lz4", "v2"})
+  void refusesInt96WithNanoseconds(String variant) throws Exception {
+    copyFixture("int96-nanos-" + variant);
+    assertImportIsRefused(createInferredTable(), "column 'v'", "1970-01-01T00:00:00.000001001Z");
+  }
+
+  @Test
+  void refusesInt96ThatCannotBeChecked() throws Exception {
+    copyFixture("int96-nanos-brotli");
+    assertImportIsRefused(createInferredTable(), "column 'v'", "BROTLI");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          int96-micros | max(v[2]) | 1970-01-01 00:00:00.000001+00
+          proleptic-int96 | v | 1000-01-01 00:00:00+00
+          legacy-recent | v[DATE '1582-10-15'] | 1900-01-01 00:00:00+00
+          """)
+  void importsExactTimestamps(String name, String expression, String expected) throws Exception {
+    copyFixture(name);
+    importLake(createInferredTable());
+    assertThat(queryRows("SELECT " + expression + "::VARCHAR FROM t"))
+        .containsExactly(List.of(expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"legacy-int96", "legacy-list", "legacy-struct", "legacy-map"})
+  void refusesLegacyCalendar(String name) throws Exception {
+    Path path = copyFixture(name);
+    Table table = createInferredTable();
+    assertImportIsRefused(table, "column 'v'", "legacy calendar");
+    assertThatThrownBy(() -> appendFile(table, path))
+        .hasMessageContainingAll(name, "legacy calendar");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'org.apache.spark.sql.parquet.row.metadata': '{}'",
+        "'writer.date.proleptic': 'false'"
+      })
+  void refusesLegacyCalendarWithoutVersionOrBounds(String entry) throws Exception {
+    editFile(
+        writeParquet(
+            "lake/0.parquet", "SELECT DATE '1582-10-14' AS v", "KV_METADATA {" + entry + "}"),
+        (metadata, body) -> getFirstChunk(metadata).getMeta_data().unsetStatistics());
+    assertImportIsRefused(createInferredTable(), "legacy calendar");
+  }
+
+  private Path writeDecimals(int lowerBound) throws Exception {
+    Path path = writeParquet("lake/0.parquet", DECIMALS);
+    editFile(
+        path,
+        (metadata, body) -> {
+          metadata.setCreated_by("parquet-cpp version 1.5.1-SNAPSHOT");
+          getFirstChunk(metadata)
+              .getMeta_data()
+              .setStatistics(
+                  new Statistics()
+                      .setMin_value(encodeDecimal(lowerBound))
+                      .setMax_value(encodeDecimal(300)));
+        });
+    return path;
+  }
+
+  @Test
+  void refusesWrongDecimalBoundsButAppendsTheRows() throws Exception {
+    // As signed bytes, 200 (0x00C8) sorts before 1.
+    Path path = writeDecimals(200);
+    Table table = createInferredTable();
+    assertImportIsRefused(table, "column 'v'", "outside the bounds", "append");
+    assertThatThrownBy(
+            engine.overwriteRows(table, RowSource.ofFiles(List.of(path)), "v >= 200")
+                ::commitWithoutBatchId)
+        .hasMessageContaining("does not satisfy");
+    appendFile(table, path);
+    assertThat(queryRows("SELECT count(*) FROM t WHERE v = 1")).containsExactly(List.of(1L));
+  }
+
+  @Test
+  void refusesWrongDecimalBoundsInPageIndex() throws Exception {
+    editFile(
+        writeDecimals(1),
+        (metadata, body) -> {
+          int offset = body.size();
+          Util.writeColumnIndex(
+              new ColumnIndex(
+                  List.of(false),
+                  List.of(encodeDecimal(200)),
+                  List.of(encodeDecimal(300)),
+                  BoundaryOrder.UNORDERED),
+              body);
+          getFirstChunk(metadata)
+              .setColumn_index_offset(offset)
+              .setColumn_index_length(body.size() - offset);
+        });
+    assertImportIsRefused(createInferredTable(), "outside the bounds");
+  }
+
+  @Test
+  void importsTrueDecimalBoundsOfAnyWriter() throws Exception {
+    writeDecimals(1);
+    importLake(createInferredTable());
+    assertThat(readTable()).containsExactly("1", "200", "300");
+  }
+
+  @Test
+  void ignoresStringBoundsInSignedOrder() throws Exception {
+    Path path = writeParquet("lake/0.parquet", "SELECT unnest(['a', 'z', 'é']) AS v");
+    // Before 1.10, and so in Spark 2.3, parquet-mr compared strings as signed bytes.
+    editFile(
+        path,
+        (metadata, body) -> {
+          metadata.setCreated_by("parquet-mr version 1.8.3").unsetColumn_orders();
+          getFirstChunk(metadata)
+              .getMeta_data()
+              .setStatistics(
+                  new Statistics()
+                      .setNull_count(0)
+                      .setMin("é".getBytes(UTF_8))
+                      .setMax("z".getBytes(UTF_8)));
+        });
+    Table table = createInferredTable();
+    importLake(table);
+    assertThat(queryRows("SELECT v FROM t WHERE v = 'a'")).containsExactly(List.of("a"));
+    engine.deleteRows(table, "v > 'zz'").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("a", "z");
+  }
+
+  @Test
+  void refusesAmbiguousNullDirectory() throws Exception {
+    Path path = writeParquet("lake/tag=NULL/0.parquet", "SELECT 1 AS id");
+    editFile(path, (metadata, body) -> metadata.setCreated_by("DuckDB version v1.2.0 (build 5f)"));
+    Table table = catalog.createTable("t", TableDefinition.parseText("id int, tag string", "tag"));
+    assertImportIsRefused(table, "__HIVE_DEFAULT_PARTITION__", "%4EULL");
+    Files.move(path.getParent(), directory.resolve("lake/tag=%4EULL"));
+    importLake(table);
+    assertThat(queryRows("SELECT tag FROM t")).containsExactly(List.of("NULL"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "metadata/00001-9c12d441-03fe-4693-9a96-a0705ddf69c1.metadata.json, Iceberg",
+    "metadata/v3.gz.metadata.json, Iceberg",
+    "metadata/0b5e6f2a-03fe-4693-9a96-a0705ddf69c1-m0.avro, Iceberg",
+    "_delta_log/00000000000000000010.json, Delta",
+    ".hoodie/hoodie.properties, Hudi",
+    "_spark_metadata/9.compact, streaming file sink",
+    "snapshot/snapshot-12, Paimon"
+  })
+  void refusesEveryDirectoryOfAnotherTable(String metadataKey, String format) throws Exception {
+    writeParquet("lake/data/p=1/0.parquet", "SELECT 1 AS id");
+    Files.createDirectories(directory.resolve("lake/" + metadataKey).getParent());
+    writeFile("lake/" + metadataKey, "{}");
+    Table table = createTable("id int, p int", "p");
+    for (String location : List.of("lake", "lake/data", "lake/data/p=1")) {
+      assertThatThrownBy(
+              engine.importFiles(table, directory.resolve(location).toString())
+                  ::commitWithoutBatchId)
+          .hasMessageContainingAll(format, "deleted or uncommitted rows");
+    }
+    assertThat(listFiles(table)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0.parquet | iceberg.schema | Iceberg
+          0.parquet | hoodie_min_record_key | Hudi
+          delta_0000001_0000001_0000/000000_0 | none | Hive transactional
+          ducklake-01970b0a-1c2d-7e3f-8a4b-5c6d7e8f9a0b.parquet | none | DuckLake
+          part-00000-tid-4711-c000.snappy.parquet | none | Databricks
+          """)
+  void refusesFileOfTableWhoseMetadataIsElsewhere(String key, String footerKey, String format)
+      throws Exception {
+    writeParquet("lake/" + key, "SELECT 1 AS id", "KV_METADATA {'" + footerKey + "': '{}'}");
+    if (key.contains("-tid-")) {
+      writeFile("lake/_started_4711", "");
+    }
+    assertImportIsRefused(createTable("id int"), format, "deleted or uncommitted rows");
+  }
+
+  @Test
+  void importsBesideUnrelatedMetadata() throws Exception {
+    writeParquet("lake/0.parquet", "SELECT 1 AS id");
+    writeParquet("metadata/columns.parquet", "SELECT 1 AS id");
+    writeFile("snapshot", "");
+    importLake(createInferredTable());
+    assertThat(readTable()).containsExactly("1");
+  }
+}

@@ -1,0 +1,79 @@
+package io.tablelog.jobs.parquet;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.parquet.format.FileMetaData;
+
+/** What a footer reveals about the program that wrote the file, and so about its values. */
+public final class WriterProfile {
+  private static final Pattern PARQUET_JAVA = Pattern.compile("parquet-(mr|java) ");
+  private static final Pattern NUMERIC_DECIMAL_WRITERS =
+      Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB");
+  private static final Pattern OLD_DUCKDB = Pattern.compile("DuckDB($| version v[01]\\.)");
+  private static final Pattern LEGACY_SPARK = Pattern.compile("[12]\\.");
+  private static final Pattern LEGACY_INT96_SPARK = Pattern.compile("[12]\\.|3\\.0\\.");
+
+  private final String createdBy;
+  private final String rootName;
+  private final Map<String, String> properties = new HashMap<>();
+
+  WriterProfile(FileMetaData metadata) {
+    this.createdBy = String.valueOf(metadata.getCreated_by());
+    this.rootName = metadata.getSchemaSize() == 0 ? "" : metadata.getSchema().get(0).getName();
+    if (metadata.isSetKey_value_metadata()) {
+      metadata
+          .getKey_value_metadata()
+          .forEach(entry -> properties.put(entry.getKey(), String.valueOf(entry.getValue())));
+    }
+  }
+
+  /** Returns whether the footer's key-value metadata has {@code key}. */
+  public boolean hasProperty(String key) {
+    return properties.containsKey(key);
+  }
+
+  /** Returns whether the writer may have named the directory of a null string {@code NULL}. */
+  public boolean mayWriteNullAsText() {
+    return OLD_DUCKDB.matcher(createdBy).lookingAt();
+  }
+
+  /**
+   * Several writers have compared decimals in byte arrays as plain bytes, although they declare the
+   * numeric order: Arrow before 4.0 ("parquet-cpp version"), ClickHouse, arrow-rs and parquet-go.
+   */
+  boolean comparesDecimalsNumerically() {
+    return NUMERIC_DECIMAL_WRITERS.matcher(createdBy).lookingAt();
+  }
+
+  /**
+   * Spark's timestamps are microseconds. Other writers may copy its properties from their input.
+   */
+  boolean mayWriteNanoseconds() {
+    return getSparkVersion().isEmpty() || !PARQUET_JAVA.matcher(createdBy).lookingAt();
+  }
+
+  /** Returns whether old values of {@code leaf} may be in the Julian calendar. */
+  boolean mayUseLegacyCalendar(LeafColumn leaf) {
+    String sparkVersion = getSparkVersion();
+    if (!sparkVersion.isEmpty()) {
+      return leaf.isInt96()
+          ? hasProperty("org.apache.spark.legacyINT96")
+              || LEGACY_INT96_SPARK.matcher(sparkVersion).lookingAt()
+          : hasProperty("org.apache.spark.legacyDateTime")
+              || LEGACY_SPARK.matcher(sparkVersion).lookingAt();
+    }
+    // Hive's property describes only its dates.
+    String proleptic = properties.get("writer.date.proleptic");
+    return proleptic == null
+        ? rootName.equals("hive_schema")
+        : leaf.isInt96() || !proleptic.equals("true");
+  }
+
+  /** Returns the version of Spark, or "" for another writer. Early ones record only a schema. */
+  private String getSparkVersion() {
+    return properties.getOrDefault(
+        "org.apache.spark.version",
+        hasProperty("org.apache.spark.sql.parquet.row.metadata") ? "2.0.0" : "");
+  }
+}
