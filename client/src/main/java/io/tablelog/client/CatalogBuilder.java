@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.lease.LeaseOwners;
 import io.tablelog.core.routing.RoutingSettings;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Scheduler;
@@ -147,13 +148,13 @@ public final class CatalogBuilder {
   /** Creates the catalog, without contacting storage or a server. */
   public Catalog build() {
     Scheduler clientScheduler = scheduler == null ? SystemScheduler.getInstance() : scheduler;
+    String label =
+        owner == null
+            ? System.getProperty("user.name") + ", pid " + ProcessHandle.current().pid()
+            : owner;
     ClientSettings settings =
         new ClientSettings(
-            owner == null
-                ? System.getProperty("user.name") + ", pid " + ProcessHandle.current().pid()
-                : owner,
-            leaseTimeout,
-            requestTimeout);
+            LeaseOwners.appendTokenSuffix(label, findToken()), leaseTimeout, requestTimeout);
     ObjectStore store = openStore();
     Map<String, GrpcConnection> connections = new LinkedHashMap<>();
     for (String server : servers) {
@@ -194,9 +195,13 @@ public final class CatalogBuilder {
     return ObjectStores.openStore(warehouse, environment);
   }
 
+  private Optional<String> findToken() {
+    return token.or(() -> findVariable("TABLELOG_TOKEN"));
+  }
+
   private ConnectionSecurity getSecurity() {
     return new ConnectionSecurity(
-        token.or(() -> findVariable("TABLELOG_TOKEN")),
+        findToken(),
         usesTls.or(() -> findVariable("TABLELOG_TLS").map(CatalogBuilder::parseTlsVariable)),
         trustedCertificates.or(() -> findVariable("TABLELOG_CA_FILE").map(Path::of)));
   }

@@ -110,7 +110,11 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(standby::close);
     http.addEndpoint("/", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
     IcebergEndpoint iceberg =
-        new IcebergEndpoint(pool, new RecordCommitter(pool, peers), gate, scheduler);
+        new IcebergEndpoint(
+            pool,
+            new RecordCommitter(pool, peers, settings.peerSecurity().token()),
+            gate,
+            scheduler);
     closeSteps.addLast(iceberg::close);
     http.addEndpoint(IcebergEndpoint.PATH + "/", iceberg);
     rpc.startServing(gate, standby::followTable);

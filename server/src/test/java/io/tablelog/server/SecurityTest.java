@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.DurableLease;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.ConnectionSecurity;
@@ -29,9 +32,12 @@ import java.util.List;
 import java.util.Optional;
 import okhttp3.tls.HandshakeCertificates;
 import okhttp3.tls.HeldCertificate;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest extends ServerFixture {
   private final HeldCertificate certificate =
@@ -58,6 +64,7 @@ class SecurityTest extends ServerFixture {
         writeTokens(
             formatGrant("admin", "*", "admin"),
             formatGrant("stream", TABLE, "write"),
+            formatGrant("other", TABLE, "write"),
             formatGrant("dashboard", TABLE, "read"));
     server = startServer(configureServer().setTls(tls).setTokenFile(tokens));
     Catalog admin = openAs("admin");
@@ -85,6 +92,44 @@ class SecurityTest extends ServerFixture {
         .isInstanceOf(PermissionDeniedException.class);
     assertThatThrownBy(() -> dashboard.loadTable("salaries"))
         .isInstanceOf(PermissionDeniedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restrictsLeaseToItsPrincipal(boolean opensInDirectMode) {
+    Table holder = openAs("stream").loadTable(TABLE);
+    Table opener =
+        opensInDirectMode
+            ? closeLater(Catalog.builder().setObjectStore(store).setToken("stream-secret").build())
+                .loadTable(TABLE)
+            : holder;
+    DurableLease lease = opener.openLease(Duration.ofHours(1));
+    List<DataFile> files = List.of(describeFile(lease.createFileAllocator().allocatePath()));
+
+    Table other = openAs("other").loadTable(TABLE);
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> other.releaseLease(lease.getId()),
+            () -> other.renewLease(lease.getId()),
+            () -> other.commitFiles(files, BatchId.of("other", 1)))) {
+      assertThatThrownBy(call)
+          .isInstanceOf(PermissionDeniedException.class)
+          .hasMessageContaining("another principal's lease");
+    }
+    holder.renewLease(lease.getId());
+    assertThat(holder.commitFiles(files, BatchId.of("stream", 1)).version()).isEqualTo(2);
+    openAs("admin").loadTable(TABLE).releaseLease(lease.getId());
+    assertThat(holder.getLeases()).isEmpty();
+  }
+
+  @Test
+  void keepsLeaseUsableAfterItsTokenIsReplaced() throws Exception {
+    long leaseId = openAs("stream").loadTable(TABLE).openLease(Duration.ofHours(1)).getId();
+    writeTokens(formatGrant("new", TABLE, "write").replace("\"new\"", "\"stream\""));
+    waitUntil(() -> fetchAs("/metrics", "Bearer new-secret").statusCode() == 200);
+    Table table = openAs("new").loadTable(TABLE);
+    table.releaseLease(leaseId);
+    assertThat(table.getLeases()).isEmpty();
   }
 
   @Test

@@ -87,15 +87,18 @@ abstract class ServerFixture {
   static DataFile writeFile(Table table, TableWrite write) {
     String path = write.getFileAllocator().allocatePath();
     table.getObjectStore().putObject(path, new byte[0]).join();
-    DataFile file =
-        DataFile.builder()
-            .setPath(path)
-            .setByteCount(0)
-            .setRowCount(1)
-            .addPartitionValue(DEFINITION.getPartitionFieldIds().get(0), Value.ofString("a"))
-            .build();
+    DataFile file = describeFile(path);
     write.addFile(file);
     return file;
+  }
+
+  static DataFile describeFile(String path) {
+    return DataFile.builder()
+        .setPath(path)
+        .setByteCount(0)
+        .setRowCount(1)
+        .addPartitionValue(DEFINITION.getPartitionFieldIds().get(0), Value.ofString("a"))
+        .build();
   }
 
   @CanIgnoreReturnValue

@@ -92,7 +92,7 @@ final class Round {
     }
     Decision earlyDecision = checkBatch(pending);
     if (earlyDecision == null) {
-      earlyDecision = checkRules(commit);
+      earlyDecision = checkRules(pending, commit);
     }
     if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
       earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
@@ -119,8 +119,9 @@ final class Round {
         : Postponed.NEEDS_PREPARATION;
   }
 
-  private @Nullable Decision checkRules(LoadedCommit commit) {
+  private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
     try {
+      LeaseAccess.checkAccess(pending.request, commit.record(), transition);
       Refusal refusal = RecordRules.checkRecord(commit, transition, state.getSequence());
       return refusal == null ? null : Decision.refuseCommit(refusal);
     } catch (ServiceException | IllegalArgumentException failure) {

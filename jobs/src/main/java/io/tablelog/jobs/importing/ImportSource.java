@@ -95,7 +95,8 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
       Transfers.runConcurrently(
               TableFormat.listMetadataPrefixes(),
               LISTING_CONCURRENCY,
-              prefix -> log.store().listObjects(stores.resolveLocation(ancestor + prefix).key(), ""))
+              prefix ->
+                  log.store().listObjects(stores.resolveLocation(ancestor + prefix).key(), ""))
           .stream()
           .flatMap(page -> page.objects().stream())
           .forEach(

@@ -8,10 +8,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.tablelog.core.lease.LeaseOwners;
 import io.tablelog.core.service.TableNames;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,11 @@ public final class AccessPolicy {
 
   /** Creates a policy, or throws {@link IllegalArgumentException} if a grant is not valid. */
   public static AccessPolicy of(List<Grant> grants) {
+    SetMultimap<String, String> suffixes = LinkedHashMultimap.create();
+    for (Grant grant : grants) {
+      suffixes.put(grant.principal(), LeaseOwners.formatPrincipalSuffix(grant.principal()));
+      suffixes.put(grant.principal(), LeaseOwners.formatTokenSuffix(grant.tokenSha256()));
+    }
     Map<String, Caller> callers = new HashMap<>();
     for (Grant grant : grants) {
       checkArgument(!grant.principal().isBlank(), "A principal is blank");
@@ -58,8 +64,11 @@ public final class AccessPolicy {
       grant.rights().keySet().stream()
           .filter(table -> !table.equals(Caller.ALL_TABLES))
           .forEach(TableNames::validateName);
+      Caller caller =
+          new Caller(
+              grant.principal(), grant.rights(), List.copyOf(suffixes.get(grant.principal())));
       checkArgument(
-          callers.put(grant.tokenSha256(), new Caller(grant.principal(), grant.rights())) == null,
+          callers.put(grant.tokenSha256(), caller) == null,
           "The token of principal %s is listed twice",
           grant.principal());
     }
@@ -83,7 +92,7 @@ public final class AccessPolicy {
 
   /** Returns the value of {@code token_sha256} for {@code token}. */
   public static String hashToken(String token) {
-    return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+    return LeaseOwners.hashToken(token);
   }
 
   public boolean requiresTokens() {

@@ -8,7 +8,7 @@ public enum Right {
   NONE,
   /** Plan scans, and read the history and the leases. */
   READ,
-  /** Change rows, compact, and hold leases. */
+  /** Change rows, compact, and hold leases of its own principal. */
   WRITE,
   /** Create, alter, restore, import, drop, and commit cleanup's decisions. */
   ADMIN;

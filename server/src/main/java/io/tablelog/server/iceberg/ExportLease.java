@@ -35,7 +35,7 @@ final class ExportLease {
     this.renewedNanos = scheduler.getNanoTime();
     OpenLease.Builder open =
         OpenLease.newBuilder()
-            .setOwner("iceberg export")
+            .setOwner(committer.formatLeaseOwner("iceberg export"))
             .setTimeoutMs(TIMEOUT.toMillis())
             .setPinsVersion(true);
     CommitResponse opened = commitRecord(LogRecord.newBuilder().setOpenLease(open)).join();

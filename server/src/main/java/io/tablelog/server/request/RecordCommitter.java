@@ -2,11 +2,13 @@ package io.tablelog.server.request;
 
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.lease.LeaseOwners;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -22,11 +24,22 @@ public final class RecordCommitter {
 
   private final EnginePool pool;
   private final Map<String, ? extends TableService> peers;
+  private final Optional<String> token;
 
-  /** {@code peers} are the other configured members, by address. No other address is used. */
-  public RecordCommitter(EnginePool pool, Map<String, ? extends TableService> peers) {
+  /**
+   * {@code peers} are the other configured members, by address, and are called with {@code token}.
+   * No other address is used.
+   */
+  public RecordCommitter(
+      EnginePool pool, Map<String, ? extends TableService> peers, Optional<String> token) {
     this.pool = pool;
     this.peers = peers;
+    this.token = token;
+  }
+
+  /** Returns the owner of a lease that this server opens and may later renew through a peer. */
+  public String formatLeaseOwner(String label) {
+    return LeaseOwners.appendTokenSuffix(label, token);
   }
 
   /** Commits {@code record}, which may be applied twice if the committer does not answer. */

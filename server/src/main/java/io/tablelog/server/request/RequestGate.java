@@ -154,8 +154,8 @@ public final class RequestGate {
           pendingCommitCount,
           () ->
               request.getRecord().hasEntry()
-                  ? commitEntry(stampPrincipal(request))
-                  : engines.submitCommit(request));
+                  ? commitEntry(caller.authorizeRequest(request))
+                  : engines.submitCommit(caller.authorizeRequest(request)));
     }
 
     @Override
@@ -195,15 +195,6 @@ public final class RequestGate {
           Right.READ,
           pendingReadCount,
           () -> engines.readChanges(request));
-    }
-
-    private CommitRequest stampPrincipal(CommitRequest request) {
-      if (request.getRecord().getEntry().getPrincipal().equals(caller.principal())) {
-        return request;
-      }
-      CommitRequest.Builder stamped = request.toBuilder();
-      stamped.getRecordBuilder().getEntryBuilder().setPrincipal(caller.principal());
-      return stamped.build();
     }
 
     private CompletableFuture<CommitResponse> commitEntry(CommitRequest request) {

@@ -27,6 +27,7 @@ import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,7 +72,8 @@ final class TableExporterTest {
   private final ExportThreads threads =
       new ExportThreads(Executors.newSingleThreadExecutor(), callerThread, callerThread);
   private final TableExporter exporter =
-      new TableExporter(pool, new RecordCommitter(pool, Map.of()), TABLE, scheduler, threads);
+      new TableExporter(
+          pool, new RecordCommitter(pool, Map.of(), Optional.empty()), TABLE, scheduler, threads);
   private final Catalog catalog =
       Catalog.builder()
           .setObjectStore(store)

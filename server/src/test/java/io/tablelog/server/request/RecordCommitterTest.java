@@ -16,6 +16,7 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.storage.MemoryObjectStore;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,7 +85,11 @@ final class RecordCommitterTest {
     LogRecord.Builder record =
         LogRecord.newBuilder()
             .setOpenLease(OpenLease.newBuilder().setOwner("test").setTimeoutMs(60_000));
-    assertThat(new RecordCommitter(pool, peers).commitRecord(TABLE, record).join().hasAccepted())
+    assertThat(
+            new RecordCommitter(pool, peers, Optional.empty())
+                .commitRecord(TABLE, record)
+                .join()
+                .hasAccepted())
         .isTrue();
     return pool.getEngine(TABLE).confirmHead().join().position().writerAddress();
   }
