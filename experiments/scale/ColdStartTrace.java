@@ -1,41 +1,84 @@
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Plans one partition of a benchmark table in a new process, and prints when each storage request
- * started and ended. Arguments: the warehouse, the table and the partition.
+ * Plans one partition of a benchmark table in a new process, or appends a file to it, and prints
+ * when each call and storage request started and ended. Arguments: the warehouse, the table, PLAN
+ * or APPEND, and the partition.
  */
 public final class ColdStartTrace {
-  private record Request(long startMs, long endMs, String key, Object result) {}
+  private record Span(long startMs, long endMs, String action, Object key, Object result) {}
 
   private final long startNanos = System.nanoTime();
-  private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  private final Queue<Span> spans = new ConcurrentLinkedQueue<>();
+  private long callStartMs;
 
   private ColdStartTrace() {}
 
   public static void main(String[] arguments) {
-    new ColdStartTrace().tracePlan(arguments[0], arguments[1], Integer.parseInt(arguments[2]));
+    new ColdStartTrace()
+        .traceOperation(arguments[0], arguments[1], arguments[2], Integer.parseInt(arguments[3]));
   }
 
-  private void tracePlan(String warehouse, String table, int partition) {
-    try (ObjectStore store = ObjectStores.openStore(warehouse);
-        Catalog catalog = Catalog.builder().setObjectStore(recordRequests(store)).build()) {
-      int fileCount =
-          catalog.loadTable(table).planScan(Predicates.equal("part", partition)).files().size();
-      long elapsedMs = getElapsedMs();
-      for (Request request : requests) {
-        String size = request.result() instanceof byte[] bytes ? bytes.length + " bytes" : "";
-        System.out.printf(
-            "%5d %5d %s %s%n", request.startMs(), request.endMs(), request.key(), size);
+  private void traceOperation(String warehouse, String name, String operation, int partition) {
+    try (ObjectStore store = ObjectStores.open(warehouse)) {
+      recordCall("ObjectStores.open");
+      try (Catalog catalog = Catalog.builder().setObjectStore(recordRequests(store)).build()) {
+        recordCall("CatalogBuilder.build");
+        Table table = catalog.loadTable(name);
+        recordCall("Catalog.loadTable");
+        if (operation.equals("PLAN")) {
+          table.planScan(Predicates.equal("part", partition));
+          recordCall("Table.planScan");
+        } else {
+          appendFile(table, partition);
+        }
+        printSpans();
       }
-      System.out.printf("%d files in %d ms, %d requests%n", fileCount, elapsedMs, requests.size());
     }
+  }
+
+  private void appendFile(Table table, int partition) {
+    try (Append append = table.beginAppend()) {
+      recordCall("Table.beginAppend");
+      append.addFile(
+          DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setRowCount(1)
+              .addPartitionValue(1, Value.ofLong(partition))
+              .build());
+      append.commit(BatchId.of("writer-1", System.currentTimeMillis()));
+      recordCall("Append.commit");
+    }
+  }
+
+  private void printSpans() {
+    for (Span span :
+        List.copyOf(spans).stream().sorted(Comparator.comparingLong(Span::startMs)).toList()) {
+      String size = span.result() instanceof byte[] bytes ? bytes.length + " bytes" : "";
+      System.out.printf(
+          "%5d %5d %s %s %s%n", span.startMs(), span.endMs(), span.action(), span.key(), size);
+    }
+    System.out.printf("%d ms in total%n", callStartMs);
+  }
+
+  private void recordCall(String method) {
+    long endMs = getElapsedMs();
+    spans.add(new Span(callStartMs, endMs, "call", method, null));
+    callStartMs = endMs;
   }
 
   private ObjectStore recordRequests(ObjectStore store) {
@@ -47,8 +90,8 @@ public final class ColdStartTrace {
           return result instanceof CompletableFuture<?> future
               ? future.whenComplete(
                   (value, failure) ->
-                      requests.add(
-                          new Request(startMs, getElapsedMs(), arguments[0].toString(), value)))
+                      spans.add(
+                          new Span(startMs, getElapsedMs(), method.getName(), arguments[0], value)))
               : result;
         });
   }
