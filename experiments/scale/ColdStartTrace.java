@@ -34,8 +34,8 @@ public final class ColdStartTrace {
   }
 
   private void traceOperation(String warehouse, String name, String operation, int partition) {
-    try (ObjectStore store = ObjectStores.open(warehouse)) {
-      recordCall("ObjectStores.open");
+    try (ObjectStore store = ObjectStores.openStore(warehouse)) {
+      recordCall("ObjectStores.openStore");
       try (Catalog catalog = Catalog.builder().setObjectStore(recordRequests(store)).build()) {
         recordCall("CatalogBuilder.build");
         Table table = catalog.loadTable(name);
@@ -60,8 +60,8 @@ public final class ColdStartTrace {
               .setRowCount(1)
               .addPartitionValue(1, Value.ofLong(partition))
               .build());
-      append.commit(BatchId.of("writer-1", System.currentTimeMillis()));
-      recordCall("Append.commit");
+      append.commitBatch(BatchId.of("writer-1", System.currentTimeMillis()));
+      recordCall("Append.commitBatch");
     }
   }
 

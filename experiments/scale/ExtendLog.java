@@ -15,16 +15,16 @@ public final class ExtendLog {
 
   public static void main(String[] arguments) {
     Random random = new Random();
-    try (Catalog catalog = Catalog.open(arguments[0])) {
+    try (Catalog catalog = Catalog.openWarehouse(arguments[0])) {
       Table table = catalog.loadTable(arguments[1]);
       for (int commit = 0; commit < Integer.parseInt(arguments[2]); commit++) {
         try (Append append = table.beginAppend()) {
           LongLog.addFiles(append, Integer.parseInt(arguments[3]), random);
-          append.commit(BatchId.of("writer-" + random.nextInt(300), System.currentTimeMillis()));
+          append.commitBatch(BatchId.of("writer-" + random.nextInt(300), System.currentTimeMillis()));
         }
       }
     }
-    try (Catalog catalog = Catalog.open(arguments[0])) {
+    try (Catalog catalog = Catalog.openWarehouse(arguments[0])) {
       Snapshot head = catalog.loadTable(arguments[1]).getSnapshot();
       System.out.println(head.getLogSequence() - head.getCheckpointSequence());
     }

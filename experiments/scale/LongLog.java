@@ -34,15 +34,15 @@ public final class LongLog {
       Table table =
           catalog.createTable(
               "bench_0",
-              TableDefinition.parse("part int, key double, id bigint, seen timestamp, tag string", "part"));
+              TableDefinition.parseText("part int, key double, id bigint, seen timestamp, tag string", "part"));
       for (int commit = 0; commit < Integer.parseInt(arguments[1]); commit++) {
         try (Append append = table.beginAppend()) {
           addFiles(append, 40_000, random);
-          append.commit(BatchId.of("writer-" + commit % 300, commit / 300));
+          append.commitBatch(BatchId.of("writer-" + commit % 300, commit / 300));
         }
         if (commit % 50_000 == 49_999) {
           // Superseded checkpoints would otherwise fill the heap.
-          table.cleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+          table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
           System.out.println("Committed " + commit);
         }
       }
@@ -54,7 +54,7 @@ public final class LongLog {
       page.objects().forEach(object -> keys.add(object.key()));
     } while (page.truncated());
     System.out.println("Copying " + keys.size() + " objects");
-    try (ObjectStore warehouse = ObjectStores.open(arguments[0])) {
+    try (ObjectStore warehouse = ObjectStores.openStore(arguments[0])) {
       ObjectStore target = new HedgingObjectStore(warehouse, SystemScheduler.getInstance());
       Futures.mapConcurrently(
               keys, 128, key -> memory.get(key).thenCompose(object -> target.put(key, object.orElseThrow().bytes())))

@@ -109,8 +109,9 @@ public final class ColdStartMain {
     PendingWrite write = client.beginAppend().join();
     write.addFiles(
         List.of(SyntheticFile.drawFile(new SplittableRandom(0), partition, KeyRange.DEFAULT)));
+    // A writer of the preload, so that the batch map on storage has to be searched.
     CommitAnswer answer =
-        write.commitBatch(new BatchName("cold-start", System.currentTimeMillis())).join();
+        write.commitBatch(new BatchName("writer-1", System.currentTimeMillis())).join();
     checkState(answer.isAcknowledged(), "The cold append gave %s", answer);
     write.close();
   }

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * missing or corrupt.
  */
 public final class BatchRuns {
+  private static final int MAX_PREFETCHED_SEGMENT_COUNT = 64;
+
   private final PartStore store;
   private final BatchMapManifest manifest;
   private final RunLimits limits;
@@ -53,6 +55,18 @@ public final class BatchRuns {
 
   public BatchMapManifest getManifest() {
     return manifest;
+  }
+
+  /**
+   * Starts to cache what a {@link #lookUpBatch} reads first, unless there are too many segments.
+   * That lookup reports any failure.
+   */
+  public void prefetchIndexes() {
+    List<BatchSegment> segments = new ArrayList<>();
+    listRuns(manifest).forEach(run -> segments.addAll(run.getSegmentsList()));
+    if (segments.size() <= MAX_PREFETCHED_SEGMENT_COUNT) {
+      segments.forEach(segment -> new SegmentReader(store, segment).prefetchRoot());
+    }
   }
 
   /** Searches all runs concurrently, with at most two sequential reads in each. */

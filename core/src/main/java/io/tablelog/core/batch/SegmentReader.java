@@ -80,6 +80,14 @@ record SegmentReader(PartStore store, BatchSegment segment) {
             });
   }
 
+  /** Starts to cache the segment's index, or its only block. */
+  void prefetchRoot() {
+    var unused =
+        segment.hasIndex()
+            ? loadIndex()
+            : loadRange(segment.getBlock(), CachedBlock.class, CachedBlock::new);
+  }
+
   CompletableFuture<BatchSegmentIndex> loadIndex() {
     if (segment.hasIndex()) {
       return loadRange(segment.getIndex(), CachedIndex.class, this::parseIndex)

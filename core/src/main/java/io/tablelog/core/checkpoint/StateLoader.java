@@ -78,19 +78,19 @@ public final class StateLoader {
     if (reference.getSequence() == 0) {
       return loadState(sequence, 0).thenApply(Optional::of);
     }
+    // The manifest is requested first, so that its decoding overlaps the requests for the tail.
+    CompletableFuture<Optional<Checkpoint>> base = readCheckpoint(reference);
     log.prefetchFiles(reference.getSequence() + 1, sequence);
-    return readCheckpoint(reference)
-        .thenCompose(
-            checkpoint ->
-                checkpoint.isEmpty()
-                    ? completedFuture(Optional.empty())
-                    : log.readFile(reference.getSequence())
-                        .thenCompose(
-                            file ->
-                                replayLog(
-                                    TableState.restoreState(checkpoint.get(), file, parts),
-                                    sequence))
-                        .thenApply(Optional::of));
+    return base.thenCompose(
+        checkpoint ->
+            checkpoint.isEmpty()
+                ? completedFuture(Optional.empty())
+                : log.readFile(reference.getSequence())
+                    .thenCompose(
+                        file ->
+                            replayLog(
+                                TableState.restoreState(checkpoint.get(), file, parts), sequence))
+                    .thenApply(Optional::of));
   }
 
   /** Reads a manifest and checks it against the log's digest. Returns empty if it is damaged. */

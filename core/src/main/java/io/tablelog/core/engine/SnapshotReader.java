@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
@@ -33,6 +34,7 @@ final class SnapshotReader {
   private final VersionResolver versions;
   private final LogReader log;
   private final PlanQueue planQueue;
+  private volatile boolean hasPlanned;
 
   SnapshotReader(
       LogFollower follower,
@@ -58,7 +60,7 @@ final class SnapshotReader {
             : Optional.empty();
     return switch (request.getSelectorCase()) {
       case SELECTOR_NOT_SET ->
-          probe.confirmHead(planQueue).thenCompose(state -> readHead(request, predicate));
+          confirmHead(predicate).thenCompose(state -> readHead(request, predicate));
       case MAX_STALENESS_MS ->
           reachVersion(request.getMinimumVersion(), Duration.ofMillis(request.getMaxStalenessMs()))
               .thenComposeAsync(state -> readHead(request, predicate), planQueue);
@@ -78,6 +80,24 @@ final class SnapshotReader {
     return state == null || state.getVersion() < version
         ? probe.confirmHead()
         : probe.confirmWithin(maxStaleness);
+  }
+
+  /**
+   * The first plan finds no part in the cache, so it also scans the known state while the probe is
+   * in flight. That result is discarded: the answer comes from the confirmed state.
+   */
+  private CompletableFuture<TableState> confirmHead(Optional<BoundPredicate> predicate) {
+    CompletableFuture<TableState> confirmed = probe.confirmHead(planQueue);
+    TableState known = follower.findState();
+    if (!hasPlanned && known != null && predicate.isPresent()) {
+      hasPlanned = true;
+      planQueue.execute(
+          () -> {
+            var unused =
+                known.files().scanFiles(predicate.get(), ByteString.EMPTY, PAGE_BYTE_COUNT);
+          });
+    }
+    return confirmed;
   }
 
   private CompletableFuture<Long> findVersionAt(long timestampMs) {

@@ -70,6 +70,7 @@ public final class TableEngine implements TableService {
   private final long maximumQueuedByteCount;
   private final AtomicLong queuedByteCount = new AtomicLong();
   private volatile long lastUseNanos;
+  private volatile boolean hasOpenedLease;
 
   TableEngine(String name, ObjectStore store, EngineResources resources) {
     this.name = name;
@@ -103,7 +104,7 @@ public final class TableEngine implements TableService {
 
   @Override
   public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-    return serveRequest(estimateByteCount(request), () -> commitLoop.submitCommit(request))
+    return serveRequest(estimateByteCount(request), () -> enqueueCommit(request))
         .thenApply(
             response ->
                 response.hasRefusal()
@@ -234,6 +235,17 @@ public final class TableEngine implements TableService {
     return queuedByteCount.get() == 0
         && awaitCheckpoint().isDone()
         && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
+  }
+
+  /** A batch usually follows the first lease, so its lookup starts while the lease is written. */
+  private CompletableFuture<CommitResponse> enqueueCommit(CommitRequest request) {
+    CompletableFuture<CommitResponse> response = commitLoop.submitCommit(request);
+    TableState state = follower.findState();
+    if (!hasOpenedLease && !server && state != null && request.getRecord().hasOpenLease()) {
+      hasOpenedLease = true;
+      scheduler.getBackgroundExecutor().execute(state.base().batches()::prefetchIndexes);
+    }
+    return response;
   }
 
   private Refusal describeRefusal(Refusal refusal) {

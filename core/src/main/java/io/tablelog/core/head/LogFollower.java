@@ -128,17 +128,21 @@ public final class LogFollower {
     if (hintedSequence == 0) {
       return LogSearch.findHead(log, 0, INITIAL_WINDOW_SIZE).thenCompose(this::advanceTo);
     }
+    // The hinted object is requested first, because the next round of requests depends on it.
+    CompletableFuture<Optional<LogFile>> hinted = log.findFile(hintedSequence);
+    CompletableFuture<Optional<TableState>> hintedState =
+        hinted.thenCompose(
+            file ->
+                file.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : loader.loadFrom(file.get().body().getCheckpoint(), hintedSequence));
     // The search for the head overlaps the loading of the hinted state.
     CompletableFuture<Long> head = LogSearch.findHead(log, hintedSequence, INITIAL_WINDOW_SIZE);
-    return log.findFile(hintedSequence)
-        .thenCompose(
-            hinted ->
-                hinted.isEmpty()
-                    ? openLog(0)
-                    : loader
-                        .loadFrom(hinted.get().body().getCheckpoint(), hintedSequence)
-                        .thenCompose(
-                            loaded -> head.thenCompose(sequence -> advanceFrom(loaded, sequence))));
+    return hintedState.thenCompose(
+        loaded ->
+            hinted.join().isEmpty()
+                ? openLog(0)
+                : head.thenCompose(sequence -> advanceFrom(loaded, sequence)));
   }
 
   private CompletableFuture<Void> advanceTo(long sequence) {

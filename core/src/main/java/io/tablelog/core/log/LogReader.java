@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class LogReader {
   private static final int READ_AHEAD_COUNT = 128;
 
+  /**
+   * The longest usual tail: a checkpoint interval, and the objects that land during a checkpoint.
+   */
+  private static final int PREFETCH_COUNT = 256;
+
   private final String table;
   private final ObjectStore store;
   private final LogCache cache;
@@ -66,7 +71,7 @@ public final class LogReader {
 
   /** Starts to read the first objects of a range that {@link #visitRange} will need. */
   public void prefetchFiles(long firstSequence, long lastSequence) {
-    long endSequence = Math.min(lastSequence + 1, firstSequence + READ_AHEAD_COUNT);
+    long endSequence = Math.min(lastSequence + 1, firstSequence + PREFETCH_COUNT);
     for (long sequence = firstSequence; sequence < endSequence; sequence++) {
       var unused = readFile(sequence);
     }
