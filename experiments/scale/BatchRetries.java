@@ -1,3 +1,5 @@
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
@@ -30,7 +32,7 @@ public final class BatchRetries {
   /** Counts reads, and the longest chain of reads that each start after the previous one ended. */
   private static final class ReadCounter {
     // Exceeds the jitter of parallel reads, so that they all start before the first one ends.
-    private static final Duration READ_DELAY = Duration.ofMillis(40);
+    private static final Duration READ_DELAY = Duration.ofMillis(150);
 
     private int readCount;
     private int chainLength;
@@ -87,17 +89,21 @@ public final class BatchRetries {
     SplittableRandom random = new SplittableRandom(1);
     try (Catalog catalog =
         Catalog.builder().setWarehouse(arguments[0]).setServers(List.of(address)).setDirectFallback(false).build()) {
+      counter.resetCounts();
       Table table = catalog.loadTable(arguments[1]);
+      if (counter.readCount > 0) {
+        System.out.printf("%s, opening the table: sequential reads %d%n", arguments[1], counter.chainLength);
+      }
       for (boolean isOneUse : List.of(false, true)) {
         List<Long> latenciesMs = new ArrayList<>();
         LongSummaryStatistics readCounts = new LongSummaryStatistics();
-        LongSummaryStatistics chainLengths = new LongSummaryStatistics();
+        Multiset<Integer> chainLengths = TreeMultiset.create();
         while (latenciesMs.size() < Integer.parseInt(arguments[3]) / 2) {
           long batchIndex = random.nextLong(Long.parseLong(arguments[2]));
           if (BatchHistory.hasOneUseWriter(batchIndex) == isOneUse) {
             latenciesMs.add(retryBatch(table, batchIndex, counter));
             readCounts.accept(counter.readCount);
-            chainLengths.accept(counter.chainLength);
+            chainLengths.add(counter.chainLength);
           }
         }
         long firstMs = latenciesMs.get(0);
@@ -105,8 +111,8 @@ public final class BatchRetries {
         System.out.printf("%s, %s: ", arguments[1], isOneUse ? "one-use writers" : "streams");
         if (readCounts.getSum() > 0) {
           System.out.printf(
-              "sequential reads mean %.2f, maximum %d; reads mean %.1f, maximum %d%n",
-              chainLengths.getAverage(), chainLengths.getMax(), readCounts.getAverage(), readCounts.getMax());
+              "sequential reads %s; reads mean %.1f, maximum %d%n",
+              chainLengths, readCounts.getAverage(), readCounts.getMax());
         } else {
           int count = latenciesMs.size();
           System.out.printf(

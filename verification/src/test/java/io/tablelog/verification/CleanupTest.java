@@ -9,13 +9,17 @@ import io.tablelog.client.VersionExpiredException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
 import io.tablelog.verification.SimulatedStorage.Method;
 import io.tablelog.verification.SimulatedStorage.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a pass deletes, and what it costs. The protection model checks every deletion. */
 class CleanupTest extends ScenarioTest {
@@ -222,6 +226,51 @@ class CleanupTest extends ScenarioTest {
     loop.advanceTime(Duration.ofDays(8));
     appendAndClose("a");
     assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactlyInAnyOrderElementsOf(lateKeys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAKilledFullSweep(boolean isRequested) {
+    int leaseCount = 400;
+    CheckedTable writer = openTable();
+    for (int count = 0; count < leaseCount; count++) {
+      // A lease is listed only if it has an object.
+      appendAndClose("a");
+    }
+    runCleanup(NO_RETENTION);
+    loop.advanceTime(Duration.ofDays(8));
+    appendRow(writer, "a");
+    Cluster.Client cleaner = startClient();
+    var unused = cleaner.runCleanup(NO_RETENTION);
+    pauseAtRequest(
+        cleaner.node(),
+        request -> request.method().isWrite() && request.key().endsWith("sweep_progress"),
+        Delivery.NORMAL);
+    cleaner.node().crashNode();
+    loop.advanceTime(Duration.ofSeconds(10));
+    List<String> lateKeys = new ArrayList<>();
+    List<Upload> uploads =
+        storage.listKeys(StoredTable.PREFIX).stream()
+            .filter(key -> key.startsWith(Upload.DATA_PREFIX))
+            .map(key -> Upload.parseKey(key).orElseThrow())
+            .sorted(Comparator.comparingLong(Upload::leaseId))
+            .toList();
+    for (int index : List.of(0, leaseCount - 1)) {
+      lateKeys.add(uploads.get(index).createDataKey("late"));
+    }
+    lateKeys.forEach(
+        key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
+    appendAndClose("a");
+
+    assertThat(runCleanup(NO_RETENTION.withFullSweep(isRequested)).sampleKeys())
+        .filteredOn(lateKeys::contains)
+        .containsExactlyInAnyOrderElementsOf(isRequested ? lateKeys : lateKeys.subList(1, 2));
+
+    // The progress of the finished sweep does not shorten the next one.
+    storage.objects.putObject(StoredTable.PREFIX + lateKeys.get(0), new byte[0]).join();
+    loop.advanceTime(Duration.ofDays(8));
+    appendAndClose("a");
+    assertThat(runCleanup(NO_RETENTION).sampleKeys()).contains(lateKeys.get(0));
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.tablelog.core.checkpoint;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
 import io.tablelog.core.format.BatchMapManifest;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.state.TableState;
 import java.util.LinkedHashSet;
@@ -19,16 +23,8 @@ public final class CheckpointWriter {
   public static CompletableFuture<PublishCheckpoint> writeCheckpoint(
       TableState state, PartWriter writer) {
     // Only the current checkpoint's parts may be reused: cleanup may delete those of an older one.
-    boolean rewriteAll = !state.hasCurrentBase();
-    return state
-        .files()
-        .writeCheckpoint(state.getVersion(), writer, rewriteAll)
-        .thenCombine(
-            state
-                .base()
-                .batches()
-                .writeCheckpoint(state.tail().listBatchesAfter(0), writer, rewriteAll),
-            (files, batches) -> createManifest(state, files, batches))
+    return writeParts(state, writer, /* rewriteAll= */ !state.hasCurrentBase())
+        .thenApply(manifest -> prepareForPublication(manifest, state))
         .thenCompose(manifest -> writer.writePart(manifest.toByteArray()))
         .thenApply(
             manifest ->
@@ -39,6 +35,33 @@ public final class CheckpointWriter {
                             .setManifest(manifest))
                     .setPrevious(state.getHeader().getCheckpoint())
                     .build());
+  }
+
+  /** Writes the parts of a checkpoint of {@code state}, and returns its manifest. */
+  static CompletableFuture<CheckpointManifest> writeParts(
+      TableState state, PartWriter writer, boolean rewriteAll) {
+    return state
+        .files()
+        .writeCheckpoint(state.getVersion(), writer, rewriteAll)
+        .thenCombine(
+            state
+                .base()
+                .batches()
+                .writeCheckpoint(state.tail().listBatchesAfter(0), writer, rewriteAll),
+            (files, batches) -> createManifest(state, files, batches));
+  }
+
+  private static CheckpointManifest prepareForPublication(
+      CheckpointManifest manifest, TableState state) {
+    checkState(
+        Manifests.listPartKeys(manifest).stream().noneMatch(PartStore::isSpilled),
+        "The checkpoint of sequence=%s refers to a part in a temporary file",
+        state.getSequence());
+    return manifest.toBuilder()
+        .clearObsoleteKeys()
+        .addAllObsoleteKeys(
+            Iterables.filter(manifest.getObsoleteKeysList(), key -> !PartStore.isSpilled(key)))
+        .build();
   }
 
   private static CheckpointManifest createManifest(

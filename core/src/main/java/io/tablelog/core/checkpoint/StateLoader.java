@@ -28,14 +28,18 @@ public final class StateLoader {
   /** The manifests of the checkpoints in which an object was missing or corrupt. */
   private final Set<String> damagedManifestKeys = ConcurrentHashMap.newKeySet();
 
+  /** Later checkpoints inherit a damaged part until one of them is written in full. */
+  private final Set<String> damagedPartKeys = ConcurrentHashMap.newKeySet();
+
   public StateLoader(LogReader log, PartStore parts) {
     this.log = log;
     this.parts = parts;
   }
 
-  /** Makes later loads avoid {@code checkpoint}. */
-  public void markDamaged(CheckpointReference checkpoint) {
+  /** Makes later loads avoid {@code checkpoint}, and every other one with the damaged part. */
+  public void markDamaged(CheckpointReference checkpoint, DamagedPartException damage) {
     damagedManifestKeys.add(checkpoint.getManifest().getKey());
+    damagedPartKeys.add(damage.getKey());
   }
 
   public boolean isDamaged(CheckpointReference checkpoint) {
@@ -53,7 +57,7 @@ public final class StateLoader {
    */
   public CompletableFuture<TableState> loadState(long sequence, long maxPublishSequence) {
     if (maxPublishSequence <= 0) {
-      return replayLog(TableState.createEmpty(parts), sequence);
+      return replayWithSpills(TableState.createEmpty(parts), sequence);
     }
     return log.readFile(maxPublishSequence)
         .thenCompose(
@@ -61,7 +65,9 @@ public final class StateLoader {
               CheckpointReference reference = file.body().getCheckpoint();
               // Doubling the distance passes any run of deleted checkpoints in few steps.
               long olderSequence = reference.getSequence() - (sequence - maxPublishSequence);
-              return loadFrom(reference, sequence)
+              return (maxPublishSequence == sequence || reference.getSequence() == 0
+                      ? loadFrom(reference, sequence)
+                      : loadFromOlder(reference, sequence))
                   .thenCompose(
                       state ->
                           state.isPresent()
@@ -104,15 +110,16 @@ public final class StateLoader {
             .thenCombine(log.readFile(reference.getSequence()), StateLoader::verifyManifest);
     return Futures.recoverFailure(
             verified, DamagedPartException.class, damage -> completedFuture(Optional.empty()))
+        .thenApply(manifest -> manifest.filter(this::avoidsDamagedParts))
         .thenApply(
             manifest -> {
               if (manifest.isEmpty()) {
-                markDamaged(reference);
+                damagedManifestKeys.add(reference.getManifest().getKey());
               }
               return manifest.map(
                   valid ->
                       new Checkpoint(
-                          reference, valid, BatchRuns.openRuns(parts, valid.getBatches())));
+                          reference, valid, BatchRuns.openRuns(parts, valid.getBatches()), parts));
             });
   }
 
@@ -129,6 +136,43 @@ public final class StateLoader {
         .thenApply(unused -> current.get());
   }
 
+  /** Like {@link #loadFrom}, for a checkpoint that may be any distance before {@code sequence}. */
+  private CompletableFuture<Optional<TableState>> loadFromOlder(
+      CheckpointReference reference, long sequence) {
+    return Futures.recoverFailure(
+        loadFrom(reference, reference.getSequence())
+            .thenCompose(
+                start ->
+                    start.isEmpty()
+                        ? completedFuture(start)
+                        : replayWithSpills(start.get(), sequence).thenApply(Optional::of)),
+        DamagedPartException.class,
+        damage -> {
+          markDamaged(reference, damage);
+          return completedFuture(Optional.empty());
+        });
+  }
+
+  /** Replays in bounded memory up to the checkpoint that is current at {@code sequence}. */
+  private CompletableFuture<TableState> replayWithSpills(TableState start, long sequence) {
+    if (sequence == start.getSequence()) {
+      return completedFuture(start);
+    }
+    return log.readFile(sequence)
+        .thenCompose(
+            file -> {
+              long publishedSequence = file.body().getCheckpoint().getSequence();
+              return publishedSequence <= start.getSequence()
+                  ? replayLog(start, sequence)
+                  : new SpillingReplay(log, parts, start, publishedSequence).replayLog(sequence);
+            });
+  }
+
+  private boolean avoidsDamagedParts(CheckpointManifest manifest) {
+    return damagedPartKeys.isEmpty()
+        || Manifests.listPartKeys(manifest).stream().noneMatch(damagedPartKeys::contains);
+  }
+
   private static Optional<CheckpointManifest> verifyManifest(byte[] bytes, LogFile file) {
     CheckpointManifest manifest;
     try {
@@ -138,7 +182,9 @@ public final class StateLoader {
     }
     long digest =
         ControlState.restoreState(manifest.getHeader(), manifest.getLeasesList()).computeDigest();
-    return digest == file.body().getStateDigest() && Manifests.hasMatchingDigests(manifest)
+    return manifest.getSequence() == file.getSequence()
+            && digest == file.body().getStateDigest()
+            && Manifests.hasMatchingDigests(manifest)
         ? Optional.of(manifest)
         : Optional.empty();
   }

@@ -125,7 +125,7 @@ public final class Cleaner {
         .thenCompose(
             unused -> {
               if (context.options().fullSweep()) {
-                return fullSweep.sweepOnce();
+                return fullSweep.sweepAll();
               }
               return hasAdvanced ? fullSweep.sweepIfDue() : completedFuture(null);
             });

@@ -29,7 +29,10 @@ final class ExpiredVersionSweep {
   private final Retention start;
   private final RemovedFiles removedFiles;
   private final List<PublishCheckpoint> publications = new ArrayList<>();
-  private boolean hasExpiredDrop;
+
+  /** The version of the last expired drop so far, or 0. */
+  private long dropVersion;
+
   private boolean hasVisitedObject;
 
   ExpiredVersionSweep(CleanupContext context, CleanupSnapshot snapshot, FullSweep fullSweep) {
@@ -56,10 +59,11 @@ final class ExpiredVersionSweep {
     hasVisitedObject = true;
     for (LogRecord record : file.body().getRecordsList()) {
       long version = record.getEntry().getVersion();
-      hasExpiredDrop |=
-          record.getEntry().hasDrop()
-              && version > start.getVersion()
-              && version <= end.getVersion();
+      if (record.getEntry().hasDrop()
+          && version > start.getVersion()
+          && version <= end.getVersion()) {
+        dropVersion = version;
+      }
       if (record.hasPublishCheckpoint() && !isLast) {
         publications.add(record.getPublishCheckpoint());
       }
@@ -89,7 +93,8 @@ final class ExpiredVersionSweep {
         .deleteFiles()
         .thenCompose(unused -> deleteObsoleteParts())
         // A drop does not list the files that it removes.
-        .thenCompose(unused -> hasExpiredDrop ? fullSweep.sweepOnce() : completedFuture(null))
+        .thenCompose(
+            unused -> dropVersion > 0 ? fullSweep.sweepThrough(dropVersion) : completedFuture(null))
         .thenCompose(unused -> context.commitRecord(progress))
         .thenRun(publications::clear);
   }

@@ -1,8 +1,8 @@
 package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.partitioningBy;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -15,11 +15,10 @@ import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +35,9 @@ final class FullSweep {
   private final CleanupContext context;
   private final CleanupSnapshot snapshot;
   private final ObjectStore store;
-  private final Supplier<CompletableFuture<Void>> sweep = Suppliers.memoize(this::sweepTable);
+
+  /** The retention version whose garbage this pass has swept, or -1. Calls do not overlap. */
+  private long sweptVersion = -1;
 
   FullSweep(CleanupContext context, CleanupSnapshot snapshot) {
     this.context = context;
@@ -44,15 +45,26 @@ final class FullSweep {
     this.store = context.engine().getStore();
   }
 
-  CompletableFuture<Void> sweepOnce() {
-    return sweep.get();
+  /** Lists every closed lease in this pass, first those that an interrupted sweep did not reach. */
+  CompletableFuture<Void> sweepAll() {
+    return sweepThrough(Long.MAX_VALUE);
+  }
+
+  /**
+   * Deletes the files that only versions before {@code version} use. Continues an interrupted sweep
+   * if those versions had expired when it began.
+   */
+  CompletableFuture<Void> sweepThrough(long version) {
+    return version <= sweptVersion
+        ? completedFuture(null)
+        : readLastSweepTime().thenCompose(lastSweepTime -> sweepTable(version, lastSweepTime));
   }
 
   /** Sweeps if a whole interval has passed since the last full sweep or the table's creation. */
   CompletableFuture<Void> sweepIfDue() {
     Instant dueBefore = context.scheduler().getWallTime().minus(INTERVAL);
     return readLastSweepTime()
-        .thenCompose(last -> last.isBefore(dueBefore) ? sweepOnce() : completedFuture(null));
+        .thenCompose(last -> last.isBefore(dueBefore) ? sweepThrough(0) : completedFuture(null));
   }
 
   /** A time in the future came from a wrong clock, and must not postpone any sweep. */
@@ -71,11 +83,14 @@ final class FullSweep {
                     .orElse(Instant.EPOCH));
   }
 
-  private CompletableFuture<Void> sweepTable() {
+  private CompletableFuture<Void> sweepTable(long version, Instant lastSweepTime) {
+    SweepProgress start = new SweepProgress(lastSweepTime, snapshot.retention().getVersion(), 0);
     return RetainedFiles.loadRetainedFiles(context, snapshot)
-        .thenCompose(this::sweepData)
-        .thenCompose(unused -> readLastSweepTime())
-        .thenCompose(last -> sweepMetadata(last.minus(INTERVAL)))
+        .thenCompose(
+            retained ->
+                (context.options().dryRun() ? completedFuture(start) : start.readLater(store))
+                    .thenCompose(resumed -> sweepData(retained, start, resumed, version)))
+        .thenCompose(unused -> sweepMetadata(lastSweepTime.minus(INTERVAL)))
         .thenCompose(
             unused ->
                 context.options().dryRun()
@@ -83,12 +98,36 @@ final class FullSweep {
                     : store.putObject(MARKER_KEY, new byte[0]));
   }
 
-  private CompletableFuture<Void> sweepData(RetainedFiles retained) {
-    return visitClosedLeases(
-        Upload.DATA_PREFIX,
-        (leaseId, objects) ->
-            deleteMatches(
-                objects, key -> snapshot.isUnderClosedLease(key) && !retained.mayContain(key)));
+  private CompletableFuture<Void> sweepData(
+      RetainedFiles retained, SweepProgress start, SweepProgress resumed, long version) {
+    boolean isSufficient = version <= resumed.retentionVersion();
+    sweptVersion =
+        isSufficient && resumed.leaseId() > 0 ? resumed.retentionVersion() : Long.MAX_VALUE;
+    return listClosedLeases(Upload.DATA_PREFIX)
+        .thenCompose(
+            leaseIds -> {
+              Map<Boolean, List<Long>> byIsListed =
+                  leaseIds.stream().collect(partitioningBy(id -> id <= resumed.leaseId()));
+              List<Long> repeated =
+                  isSufficient ? List.of() : byIsListed.getOrDefault(true, List.of());
+              return sweepDataLeases(byIsListed.getOrDefault(false, List.of()), retained, resumed)
+                  .thenCompose(unused -> sweepDataLeases(repeated, retained, start));
+            });
+  }
+
+  private CompletableFuture<Void> sweepDataLeases(
+      List<Long> leaseIds, RetainedFiles retained, SweepProgress start) {
+    SweepProgress.Recorder recorder = new SweepProgress.Recorder(context, start, leaseIds);
+    Predicate<String> isGarbage =
+        key -> snapshot.isUnderClosedLease(key) && !retained.mayContain(key);
+    return visitLeases(
+        leaseIds,
+        leaseId ->
+            context
+                .visitListing(
+                    Upload.DATA_PREFIX + leaseId + "/",
+                    objects -> deleteMatches(objects, isGarbage).thenRun(recorder::countPage))
+                .thenCompose(unused -> recorder.finishLease(leaseId)));
   }
 
   /**
@@ -98,14 +137,18 @@ final class FullSweep {
   private CompletableFuture<Void> sweepMetadata(Instant modifiedAfter) {
     ListMultimap<Long, ObjectInfo> undecided =
         Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
-    return visitClosedLeases(
-            Upload.METADATA_PREFIX,
-            (leaseId, objects) -> {
-              objects.stream()
-                  .filter(object -> object.lastModified().isAfter(modifiedAfter))
-                  .forEach(object -> undecided.put(leaseId, object));
-              return completedFuture(null);
-            })
+    Function<Long, CompletableFuture<Void>> listLease =
+        leaseId ->
+            context.visitListing(
+                Upload.METADATA_PREFIX + leaseId + "/",
+                objects -> {
+                  objects.stream()
+                      .filter(object -> object.lastModified().isAfter(modifiedAfter))
+                      .forEach(object -> undecided.put(leaseId, object));
+                  return completedFuture(null);
+                });
+    return listClosedLeases(Upload.METADATA_PREFIX)
+        .thenCompose(leaseIds -> visitLeases(leaseIds, listLease))
         .thenCompose(unused -> MetadataGarbage.loadGarbage(context, snapshot))
         .thenCompose(garbage -> deleteMetadata(undecided, garbage));
   }
@@ -133,22 +176,22 @@ final class FullSweep {
         });
   }
 
-  private CompletableFuture<Void> visitClosedLeases(
-      String prefix, BiFunction<Long, List<ObjectInfo>, CompletableFuture<Void>> pageVisitor) {
+  /** Returns the ascending ids of the closed leases that have objects under {@code prefix}. */
+  private CompletableFuture<List<Long>> listClosedLeases(String prefix) {
     return store
         .listDirectories(prefix)
-        .thenCompose(
+        .thenApply(
             names ->
-                Futures.mapConcurrently(
-                    names.stream()
-                        .flatMap(name -> Stream.ofNullable(Longs.tryParse(name)))
-                        .filter(snapshot::isClosed)
-                        .toList(),
-                    CleanupContext.CONCURRENCY,
-                    leaseId ->
-                        context.visitListing(
-                            prefix + leaseId + "/",
-                            objects -> pageVisitor.apply(leaseId, objects))))
+                names.stream()
+                    .flatMap(name -> Stream.ofNullable(Longs.tryParse(name)))
+                    .filter(snapshot::isClosed)
+                    .sorted()
+                    .toList());
+  }
+
+  private static CompletableFuture<Void> visitLeases(
+      List<Long> leaseIds, Function<Long, CompletableFuture<Void>> visitor) {
+    return Futures.mapConcurrently(leaseIds, CleanupContext.CONCURRENCY, visitor)
         .thenAccept(unused -> {});
   }
 

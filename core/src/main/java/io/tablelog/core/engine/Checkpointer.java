@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.checkpoint.CheckpointWriter;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.file.Upload;
@@ -32,6 +33,10 @@ final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final String LEASE_OWNER = "checkpoint";
   private static final Duration DELAY_AFTER_FAILURE = Duration.ofSeconds(5);
+  private static final Duration REPAIR_RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Keeps checkpoint bytes under ten times the log bytes when a large table has small commits. */
+  private static final int MAXIMUM_MANIFEST_BYTES_PER_TAIL_BYTE = 6;
 
   private final LogFollower follower;
   private final StateLoader loader;
@@ -122,7 +127,11 @@ final class Checkpointer {
     if (!state.hasCurrentBase()) {
       return loader.isDamaged(state.getHeader().getCheckpoint());
     }
-    return state.getSequence() - state.base().getSequence() >= settings.checkpointObjectCount()
+    boolean coversManifest =
+        MAXIMUM_MANIFEST_BYTES_PER_TAIL_BYTE * state.tail().getByteCount()
+            >= state.base().reference().getManifest().getByteCount();
+    return (coversManifest
+            && state.getSequence() - state.base().getSequence() >= settings.checkpointObjectCount())
         || state.tail().getByteCount() >= settings.checkpointByteCount();
   }
 
@@ -196,12 +205,25 @@ final class Checkpointer {
         LogRecord.newBuilder().setCloseLease(CloseLease.newBuilder().setLeaseId(leaseId)).build());
   }
 
+  /**
+   * A repair rewrites every part. Frequent renewals make other processes wait for it: one whose
+   * cache hides the damage would otherwise always publish first.
+   */
+  private Duration chooseRenewalInterval() {
+    Duration interval = settings.checkpointLeaseTimeout().dividedBy(4);
+    TableState state = follower.getState();
+    boolean isRepair =
+        loader.isDamaged(state.getHeader().getCheckpoint())
+            && !loader.isDamaged(state.base().reference());
+    return isRepair ? Comparators.min(interval, REPAIR_RENEWAL_INTERVAL) : interval;
+  }
+
   private void renewUntilDone(long leaseId, CompletableFuture<Boolean> work) {
     LogRecord renewal =
         LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(leaseId)).build();
     Scheduler.Cancellable timer =
         scheduler.scheduleTask(
-            settings.checkpointLeaseTimeout().dividedBy(4),
+            chooseRenewalInterval(),
             () -> {
               var unused = committer.apply(renewal);
               renewUntilDone(leaseId, work);

@@ -2,6 +2,7 @@ package io.tablelog.core.head;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.batch.BatchRuns;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.log.LogFile;
@@ -13,7 +14,9 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +99,8 @@ public final class LogFollower {
                   checkpoint -> checkpoint.map(this::switchBase).orElse(completedFuture(null))),
           finished::complete,
           failure -> {
-            if (failure instanceof DamagedPartException) {
-              loader.markDamaged(published);
+            if (failure instanceof DamagedPartException damage) {
+              loader.markDamaged(published, damage);
             }
             LOGGER.debug(
                 "Cannot load the checkpoint at sequence={}", published.getSequence(), failure);
@@ -201,6 +204,10 @@ public final class LogFollower {
                   recentVersions.addState(getState(), 0);
                 }
               }
+              Set<String> referencedKeys = new HashSet<>(getState().files().listReferencedKeys());
+              referencedKeys.addAll(
+                  BatchRuns.listPartKeys(getState().base().batches().getManifest()));
+              checkpoint.parts().evictUnreferenced(referencedKeys);
             });
   }
 
@@ -211,7 +218,7 @@ public final class LogFollower {
         Futures.callOperation(() -> operation.apply(current)),
         DamagedPartException.class,
         damage -> {
-          if (current.base().getSequence() == 0) {
+          if (current.base().reference().getSequence() == 0) {
             // A staged file list is part of the log, and has no replacement.
             throw damage;
           }
@@ -224,7 +231,7 @@ public final class LogFollower {
   /** Replaces a state that is built on {@code damaged}. Concurrent calls share the work. */
   private synchronized CompletableFuture<Void> recoverState(
       CheckpointReference damaged, DamagedPartException damage, boolean replaysLog) {
-    loader.markDamaged(damaged);
+    loader.markDamaged(damaged, damage);
     if (!recovery.isDone() || !getState().base().reference().equals(damaged)) {
       return recovery.isDone() ? completedFuture(null) : recovery;
     }

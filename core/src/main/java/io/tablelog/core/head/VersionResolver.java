@@ -95,7 +95,7 @@ public final class VersionResolver {
                     throw new ServiceException(
                         ServiceException.Code.INTERNAL, damage.toString(), damage);
                   }
-                  loader.markDamaged(loaded.base());
+                  loader.markDamaged(loaded.base(), damage);
                   loadedVersions.invalidate(version);
                   // The usual cause is that retention has just passed this version.
                   return probe

@@ -32,12 +32,8 @@ public final class FileIndex {
   private final Sources sources;
   private final long lastVersion;
 
-  /**
-   * The checkpoint or the drop that the tail follows.
-   *
-   * @param supersededParts the parts that the checkpoint replaced, which may still be cached
-   */
-  private record Base(long version, long mergeCredit, List<PartReference> supersededParts) {}
+  /** The checkpoint or the drop that the tail follows. */
+  private record Base(long version, long mergeCredit) {}
 
   private FileIndex(PartStore store, Base base, Sources sources, long lastVersion) {
     this.store = store;
@@ -48,7 +44,7 @@ public final class FileIndex {
 
   /** Returns the index of version 0. */
   public static FileIndex createEmpty(PartStore store) {
-    return new FileIndex(store, new Base(0, 0, List.of()), Sources.EMPTY, 0);
+    return new FileIndex(store, new Base(0, 0), Sources.EMPTY, 0);
   }
 
   /** Returns a checkpoint's index, without I/O. */
@@ -82,7 +78,7 @@ public final class FileIndex {
    * Returns the index after a drop at {@code version}. Later files may be partitioned otherwise.
    */
   public FileIndex clearFiles(long version) {
-    return new FileIndex(store, new Base(version, 0, List.of()), Sources.EMPTY, version);
+    return new FileIndex(store, new Base(version, 0), Sources.EMPTY, version);
   }
 
   /**
@@ -125,7 +121,7 @@ public final class FileIndex {
   public CompletableFuture<FileIndexManifest> writeCheckpoint(
       long version, PartWriter writer, boolean rewriteAll) {
     checkArgument(version >= lastVersion, "version=%s is before version %s", version, lastVersion);
-    IndexWriter indexWriter = new IndexWriter(sources, version, writer);
+    IndexWriter indexWriter = new IndexWriter(sources, store, version, writer);
     return Work.runInBackground(
         store,
         () ->
@@ -144,6 +140,11 @@ public final class FileIndex {
    * from before this index's checkpoint or drop is ignored.
    */
   public FileIndex rebaseOnManifest(FileIndexManifest manifest) {
+    return rebaseOnManifest(manifest, store);
+  }
+
+  /** Like the other form, for a manifest whose parts {@code nextStore} reads. */
+  public FileIndex rebaseOnManifest(FileIndexManifest manifest, PartStore nextStore) {
     long version = manifest.getVersion();
     if (version < base.version()) {
       return this;
@@ -152,20 +153,21 @@ public final class FileIndex {
         manifest.getDigest() == sumDigests(manifest.getPartsList()),
         "The file manifest of version=%s has another digest than its parts",
         version);
-    // Eviction is one checkpoint late, so that scans of recent versions stay warm.
-    store.evictCached(base.supersededParts());
     Tail tail = sources.tail().dropThrough(version);
-    List<PartReference> superseded =
-        sources.isEmpty() ? List.of() : listSupersededParts(manifest, tail);
     List<Integer> fieldIds =
         manifest.getPartsCount() == 0
             ? sources.partitionFieldIds()
             : findPartitionFieldIds(manifest.getParts(0));
     return new FileIndex(
-        store,
-        new Base(version, manifest.getMergeCredit(), superseded),
+        nextStore,
+        new Base(version, manifest.getMergeCredit()),
         new Sources(PartSet.fromManifest(manifest), tail, fieldIds),
         Math.max(lastVersion, version));
+  }
+
+  /** Returns the keys of the checkpoint's parts, and of the staged parts of later entries. */
+  public List<String> listReferencedKeys() {
+    return sources.listStoredParts().stream().map(part -> part.getReference().getKey()).toList();
   }
 
   static long sumDigests(List<PartReference> parts) {
@@ -174,15 +176,6 @@ public final class FileIndex {
       digest += part.getFiles().getDigest();
     }
     return digest;
-  }
-
-  private List<PartReference> listSupersededParts(FileIndexManifest manifest, Tail tail) {
-    Set<String> keptKeys = new HashSet<>(listPartKeys(manifest));
-    tail.getStagedParts().getParts().forEach(part -> keptKeys.add(part.getReference().getKey()));
-    return sources.listStoredParts().stream()
-        .map(StoredPart::getReference)
-        .filter(part -> !keptKeys.contains(part.getKey()))
-        .toList();
   }
 
   private List<StoredPart> findReplacementParts(FileIndexManifest manifest) {

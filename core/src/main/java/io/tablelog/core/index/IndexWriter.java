@@ -24,11 +24,12 @@ final class IndexWriter {
   private final List<PartReference> parts = new ArrayList<>();
   private byte[] rewritePosition = KeyRange.ALL.start();
 
-  IndexWriter(Sources sources, long version, PartWriter writer) {
+  /** {@code store} reads {@code sources}. Only a full rewrite may use a writer of another store. */
+  IndexWriter(Sources sources, PartStore store, long version, PartWriter writer) {
     this.sources = sources;
     this.version = version;
     this.writer = writer;
-    this.store = writer.getStore();
+    this.store = store;
   }
 
   /** Writes the tail, and reuses the parts that {@link MergePlanner} does not merge. */

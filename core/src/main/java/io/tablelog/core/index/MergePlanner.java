@@ -48,14 +48,20 @@ final class MergePlanner {
   }
 
   static Plan planMerges(Sources sources, long credit, PartStore store) {
-    // Saved credit is released slowly, so that one checkpoint's work follows its own tail.
+    // Saved credit is released slowly, so that one checkpoint's work follows its own tail. Removals
+    // get more of it, because they hold memory until they are merged.
     long maxJobByteCount = Sources.computeWorkingByteCount(store);
     long savedCredit = Math.max(credit - 4 * maxJobByteCount, 0);
     MergePlanner planner =
         new MergePlanner(sources.checkpointParts().getParts(), credit - savedCredit, store);
     planner.planTail(sources.tail());
+    long tierCredit = planner.credit - (credit - savedCredit) + maxJobByteCount / 2;
     // While removals wait for credit, only tiers that have fallen far behind may spend it.
-    planner.planTiers(planner.planRemovals() ? FAN_IN : 2 * FAN_IN);
+    int minDepth = planner.planRemovals() ? FAN_IN : 2 * FAN_IN;
+    long withheldCredit = Math.max(planner.credit - tierCredit, 0);
+    planner.credit -= withheldCredit;
+    savedCredit += withheldCredit;
+    planner.planTiers(minDepth);
     return new Plan(
         planner.jobs,
         planner.remainderJobs,

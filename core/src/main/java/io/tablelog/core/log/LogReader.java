@@ -11,11 +11,12 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one table's log objects through a cache. Absence is never cached. Thread-safe. */
 public final class LogReader {
-  private static final int READ_AHEAD_COUNT = 128;
+  public static final int READ_AHEAD_COUNT = 128;
 
   /**
    * The longest usual tail: a checkpoint interval, and the objects that land during a checkpoint.
@@ -95,11 +96,20 @@ public final class LogReader {
       long firstSequence,
       long lastSequence,
       Function<LogFile, CompletableFuture<Boolean>> visitor) {
+    return visitRange(firstSequence, lastSequence, () -> READ_AHEAD_COUNT, visitor);
+  }
+
+  /** Like the other form, but holds at most {@code readAheadCount} objects, which may vary. */
+  public CompletableFuture<Void> visitRange(
+      long firstSequence,
+      long lastSequence,
+      IntSupplier readAheadCount,
+      Function<LogFile, CompletableFuture<Boolean>> visitor) {
     Queue<CompletableFuture<LogFile>> window = new ArrayDeque<>();
     long[] nextSequence = {firstSequence};
     return Futures.repeatStep(
         () -> {
-          while (window.size() < READ_AHEAD_COUNT && nextSequence[0] <= lastSequence) {
+          while (window.size() < readAheadCount.getAsInt() && nextSequence[0] <= lastSequence) {
             window.add(readFile(nextSequence[0]++));
           }
           return window.isEmpty() ? completedFuture(false) : window.remove().thenCompose(visitor);

@@ -13,6 +13,8 @@ public final class CacheEntry<T extends Cacheable> {
   /** Not volatile: a lost update only changes the order of eviction. */
   private boolean wasUsed;
 
+  private boolean isUnreferenced;
+
   CacheEntry(T value, long byteCount) {
     this.value = value;
     this.byteCount = byteCount;
@@ -35,6 +37,13 @@ public final class CacheEntry<T extends Cacheable> {
     boolean previous = wasUsed;
     wasUsed = false;
     return previous;
+  }
+
+  /** Returns whether this was called before, with no use of the value since. */
+  boolean markUnreferenced() {
+    boolean isIdle = !resetUse() && isUnreferenced;
+    isUnreferenced = true;
+    return isIdle;
   }
 
   void clearValue() {

@@ -6,7 +6,7 @@ import io.tablelog.core.runtime.Futures;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +104,13 @@ public final class PartCache {
     getQueue(key).addEntry(key, entry);
   }
 
-  void evictIf(Predicate<Key> condition) {
-    entries.keySet().stream().filter(condition).forEach(this::evictEntry);
+  void evictIf(BiPredicate<Key, CacheEntry<?>> condition) {
+    entries.forEach(
+        (key, entry) -> {
+          if (condition.test(key, entry)) {
+            evictEntry(key);
+          }
+        });
   }
 
   /** Returns the cached value, or the result of a load in progress, or that of {@code loader}. */

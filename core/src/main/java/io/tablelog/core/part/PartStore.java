@@ -35,10 +35,13 @@ public final class PartStore {
   private static final int MAX_BYTE_COUNT = 1 << 30;
   private static final int MAX_INLINE_CHECKSUM_BYTE_COUNT = 256 << 10;
 
+  static final String SPILL_PREFIX = "spill/";
+
   private final ObjectStore objectStore;
   private final PartCache cache;
   private final Scheduler scheduler;
   private final String tableLocation;
+  private final SpillFile spillFile = new SpillFile();
 
   /** Creates a reader of {@code tableStore}, whose keys are relative to the table root. */
   public PartStore(ObjectStore tableStore, PartCache cache, Scheduler scheduler) {
@@ -46,6 +49,19 @@ public final class PartStore {
     this.cache = cache;
     this.scheduler = scheduler;
     this.tableLocation = tableStore.getLocation("");
+  }
+
+  /**
+   * Returns a store for {@link PartWriter#createSpillWriter}. Only it can read the parts written
+   * that way, and they take disk space until it is unreachable.
+   */
+  public PartStore createSpillStore() {
+    return new PartStore(objectStore, cache, scheduler);
+  }
+
+  /** Returns whether {@code key} names a part in a temporary file of this process. */
+  public static boolean isSpilled(String key) {
+    return key.startsWith(SPILL_PREFIX);
   }
 
   public ObjectStore getObjectStore() {
@@ -73,6 +89,10 @@ public final class PartStore {
    * Reads exactly {@code length} bytes of a part, bypassing the cache. The caller verifies them.
    */
   public CompletableFuture<byte[]> readRange(String key, long offset, int length) {
+    if (isSpilled(key)) {
+      return CompletableFuture.supplyAsync(
+          () -> spillFile.readRange(key, offset, length), scheduler.getBackgroundExecutor());
+    }
     return Futures.recoverFailure(
             objectStore.getRange(key, offset, length),
             ObjectNotFoundException.class,
@@ -143,18 +163,36 @@ public final class PartStore {
     cache.putValue(createKey(part, variant), value);
   }
 
-  /** Frees all cached values of {@code parts}, in time proportional to the cache's entry count. */
-  public void evictCached(List<PartReference> parts) {
-    if (!parts.isEmpty()) {
-      Set<String> keys = parts.stream().map(PartReference::getKey).collect(Collectors.toSet());
-      cache.evictIf(
-          key -> keys.contains(key.partKey()) && key.tableLocation().equals(tableLocation));
-    }
+  /**
+   * Frees this table's cached values that are outside {@code referencedKeys} and have not been used
+   * since the previous call, which spares recent versions and commits in progress. Takes time in
+   * proportion to the cache's entry count.
+   */
+  public void evictUnreferenced(Set<String> referencedKeys) {
+    cache.evictIf(
+        (key, entry) ->
+            key.tableLocation().equals(tableLocation)
+                && !referencedKeys.contains(key.partKey())
+                && entry.markUnreferenced());
+  }
+
+  /** Frees the disk space and the cached values of those of {@code keys} that are spilled. */
+  public void deleteSpilledParts(List<String> keys) {
+    Set<String> spilled = keys.stream().filter(PartStore::isSpilled).collect(Collectors.toSet());
+    spilled.forEach(spillFile::deletePart);
+    cache.evictIf((key, entry) -> spilled.contains(key.partKey()));
   }
 
   /** Returns the checksum of {@code length} bytes from {@code offset}. */
   public static long computeChecksum(byte[] bytes, int offset, int length) {
     return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
+  }
+
+  CompletableFuture<Void> writePart(String key, byte[] bytes) {
+    return isSpilled(key)
+        ? CompletableFuture.runAsync(
+            () -> spillFile.writePart(key, bytes), scheduler.getBackgroundExecutor())
+        : objectStore.putObject(key, bytes);
   }
 
   private PartCache.Key createKey(PartReference part, Variant<?> variant) {

@@ -6,10 +6,10 @@ import io.tablelog.core.format.PartReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Writes parts under one upload's metadata prefix. Thread-safe. */
+/** Writes parts under one upload's metadata prefix, or to a temporary file. Thread-safe. */
 public final class PartWriter {
   private final PartStore store;
-  private final Supplier<Upload> upload;
+  private final Supplier<String> keyPrefix;
 
   public PartWriter(PartStore store, Upload upload) {
     this(store, () -> upload);
@@ -20,26 +20,31 @@ public final class PartWriter {
    * the consumed ranges of its lease, which each later commit under that lease copies.
    */
   public PartWriter(PartStore store, Supplier<Upload> allocateUpload) {
+    this(Suppliers.memoize(() -> allocateUpload.get().createMetadataKey("")), store);
+  }
+
+  private PartWriter(Supplier<String> keyPrefix, PartStore store) {
     this.store = store;
-    this.upload = Suppliers.memoize(allocateUpload::get);
+    this.keyPrefix = keyPrefix;
+  }
+
+  /** Returns a writer to the temporary file of {@code store}. No log record may name its parts. */
+  public static PartWriter createSpillWriter(PartStore store) {
+    return new PartWriter(() -> PartStore.SPILL_PREFIX, store);
   }
 
   public PartStore getStore() {
     return store;
   }
 
-  public Upload getUpload() {
-    return upload.get();
-  }
-
   /** Writes {@code bytes} under a new key. The caller must not modify them afterwards. */
   public CompletableFuture<PartReference> writePart(byte[] bytes) {
     PartReference part =
         PartReference.newBuilder()
-            .setKey(getUpload().createMetadataKey(store.getScheduler().createUniqueId()))
+            .setKey(keyPrefix.get() + store.getScheduler().createUniqueId())
             .setByteCount(bytes.length)
             .setChecksum(PartStore.computeChecksum(bytes, 0, bytes.length))
             .build();
-    return store.getObjectStore().putObject(part.getKey(), bytes).thenApply(unused -> part);
+    return store.writePart(part.getKey(), bytes).thenApply(unused -> part);
   }
 }

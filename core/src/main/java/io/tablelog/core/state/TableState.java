@@ -65,7 +65,7 @@ public record TableState(
     return new TableState(
         position,
         control,
-        files.rebaseOnManifest(checkpoint.manifest().getFiles()),
+        files.rebaseOnManifest(checkpoint.manifest().getFiles(), checkpoint.parts()),
         checkpoint,
         tail.removeThrough(checkpoint.getSequence()));
   }

@@ -5,10 +5,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.core.checkpoint.Manifests;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.PartReference;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,27 @@ final class RecoveryTest {
     writer.writeCheckpoint().join();
     writer.awaitCheckpoint().join();
     assertThat(writer.verifyTable().join().problems()).isEmpty();
+  }
+
+  @Test
+  void avoidsLaterCheckpointsThatInheritADamagedPart() {
+    TableState damaged = table.engine.confirmHead().join();
+    String partKey =
+        Collections.max(
+                damaged.base().manifest().getFiles().getPartsList(),
+                Comparator.comparingLong(PartReference::getByteCount))
+            .getKey();
+    table.store.putObject(TestTable.NAME + "/" + partKey, new byte[3]).join();
+    TableEngine reader = table.startEngine("");
+    assertThat(scanFiles(reader, HEAD_VERSION)).hasSize(BATCH_COUNT);
+
+    // The writer's cache hides the damage.
+    table.engine.writeCheckpoint().join();
+    assertThat(Manifests.listPartKeys(table.engine.confirmHead().join().base().manifest()))
+        .contains(partKey);
+    reader.writeCheckpoint().join();
+    assertThat(Manifests.listPartKeys(reader.confirmHead().join().base().manifest()))
+        .doesNotContain(partKey);
   }
 
   @Test

@@ -29,18 +29,24 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** A table in memory with one open lease, and builders of the requests that a client sends. */
+/** A table with one open lease, and builders of the requests that a client sends. */
 final class TestTable {
   static final String NAME = "events";
   static final TableDefinition DEFINITION =
       TableDefinition.parseText("id bigint, day bigint", "day");
 
-  final ObjectStore store = new MemoryObjectStore(InstantSource.system());
-  final TableEngine engine = startEngine("");
+  final ObjectStore store;
+  final TableEngine engine;
   final long leaseId;
   private final AtomicLong uploadNumber = new AtomicLong();
 
   TestTable() {
+    this(new MemoryObjectStore(InstantSource.system()));
+  }
+
+  TestTable(ObjectStore store) {
+    this.store = store;
+    engine = startEngine("");
     Entry.Builder create =
         Entry.newBuilder()
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))

@@ -243,6 +243,7 @@ public final class FileIndexBenchmark {
     Set<String> previousKeys = new HashSet<>(FileIndex.listPartKeys(manifest));
     manifest = index.writeCheckpoint(version, createWriter(), false).join();
     index = index.rebaseOnManifest(manifest);
+    store.evictUnreferenced(Set.copyOf(index.listReferencedKeys()));
     maxCheckpointNanos = Math.max(maxCheckpointNanos, System.nanoTime() - start);
     checkpointByteCount += manifest.getSerializedSize();
     for (PartReference part : manifest.getPartsList()) {

@@ -198,6 +198,7 @@ class FileIndexTest {
     index = fixture.applyChange(index, ++version, added, removed);
     manifest = fixture.writeCheckpoint(index, version, false);
     index = index.rebaseOnManifest(manifest);
+    fixture.store.evictUnreferenced(Set.copyOf(index.listReferencedKeys()));
     return manifest.getPartsList().stream()
         .filter(part -> !previousKeys.contains(part.getKey()))
         .map(PartReference::getFiles)

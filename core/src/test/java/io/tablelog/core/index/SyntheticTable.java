@@ -28,11 +28,14 @@ final class SyntheticTable {
   }
 
   static DataFile createFile(long partition, long uploadNumber, RandomGenerator random) {
+    return createFile(partition, new Upload(1 + random.nextInt(300), uploadNumber), random);
+  }
+
+  static DataFile createFile(long partition, Upload upload, RandomGenerator random) {
     double key = random.nextDouble(1 - KEY_WIDTH);
     long id = random.nextLong(1L << 40);
     long timestamp = 1_800_000_000_000_000L + random.nextLong(1L << 40);
     int tag = random.nextInt(100_000, 800_000);
-    Upload upload = new Upload(1 + random.nextInt(300), uploadNumber);
     return DataFile.builder()
         .setPath(upload.createDataKey(HexFormat.of().toHexDigits(random.nextLong())))
         .setByteCount(random.nextLong(1 << 29))

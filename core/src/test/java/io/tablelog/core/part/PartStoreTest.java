@@ -14,10 +14,14 @@ import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PartStoreTest {
@@ -117,6 +121,39 @@ class PartStoreTest {
     }
     assertThat(store.findCached(first, summary)).isNull();
     assertThat(cache.getByteCount()).isLessThanOrEqualTo(cache.getMaxByteCount());
+  }
+
+  @Test
+  void evictsUnreferencedValuesThatStayUnused() {
+    List<PartReference> parts =
+        Stream.generate(() -> writer.writePart(new byte[1]).join()).limit(3).toList();
+    parts.forEach(part -> store.putCached(part, CONTENT, new Content(new byte[1])));
+    Set<String> referencedKeys = Set.of(parts.get(0).getKey());
+    store.evictUnreferenced(referencedKeys);
+    assertThat(store.findCached(parts.get(1), CONTENT)).isNotNull();
+    store.evictUnreferenced(referencedKeys);
+    assertThat(parts)
+        .filteredOn(part -> store.findCached(part, CONTENT) == null)
+        .containsExactly(parts.get(2));
+  }
+
+  @Test
+  void readsSpilledPartsAcrossReusedPages() {
+    PartStore spillStore = store.createSpillStore();
+    PartWriter spillWriter = PartWriter.createSpillWriter(spillStore);
+    byte[] bytes = new byte[200_000];
+    new Random(1).nextBytes(bytes);
+    PartReference deleted = spillWriter.writePart(new byte[70_000]).join();
+    PartReference kept = spillWriter.writePart(new byte[] {1}).join();
+    spillStore.deleteSpilledParts(List.of(deleted.getKey()));
+    PartReference part = spillWriter.writePart(bytes).join();
+
+    assertThat(spillStore.readPart(part).join()).isEqualTo(bytes);
+    assertThat(spillStore.readRange(part.getKey(), 130_000, 5000).join())
+        .isEqualTo(Arrays.copyOfRange(bytes, 130_000, 135_000));
+    assertThat(spillStore.readPart(kept).join()).containsExactly(1);
+    assertDamaged(spillStore.readPart(deleted), "absent");
+    assertThat(objects.listObjects("", "").join().objects()).isEmpty();
   }
 
   @Test

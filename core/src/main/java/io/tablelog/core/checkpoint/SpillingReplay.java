@@ -1,0 +1,94 @@
+package io.tablelog.core.checkpoint;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Longs;
+import io.tablelog.core.batch.BatchRuns;
+import io.tablelog.core.format.CheckpointManifest;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.state.Checkpoint;
+import io.tablelog.core.state.TableState;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replays any length of log in bounded memory, by moving the tail into private checkpoints in a
+ * temporary file. That needs no lease and no write access, and no other process sees the result.
+ */
+final class SpillingReplay {
+  /** An estimate of the heap that a record takes beyond its stored size. */
+  private static final int BYTES_PER_RECORD = 500;
+
+  private static final int MIN_TAIL_PART_COUNT = 4;
+  private static final long MAX_TAIL_BYTE_COUNT = 128 << 20;
+  private static final int MIN_READ_AHEAD_COUNT = 2;
+
+  private final LogReader log;
+  private final PartStore parts;
+  private final long publishedSequence;
+  private final long maxTailByteCount;
+  private TableState state;
+  private long tailRecordCount;
+  private long recentObjectByteCount = 1;
+  private int readAheadCount = MIN_READ_AHEAD_COUNT;
+
+  /**
+   * @param publishedSequence the sequence of the newest published checkpoint. Private checkpoints
+   *     stay below it, so that the result can be rebased on every later one.
+   */
+  SpillingReplay(LogReader log, PartStore parts, TableState start, long publishedSequence) {
+    this.log = log;
+    this.parts = parts.createSpillStore();
+    this.state = start;
+    this.publishedSequence = publishedSequence;
+    PartCache cache = parts.getCache();
+    maxTailByteCount =
+        Longs.constrainToRange(
+            cache.getMaxByteCount() / 8,
+            (long) MIN_TAIL_PART_COUNT * cache.getPartByteCount(),
+            MAX_TAIL_BYTE_COUNT);
+  }
+
+  /** Applies the log objects through {@code sequence}. */
+  CompletableFuture<TableState> replayLog(long sequence) {
+    return log.visitRange(state.getSequence() + 1, sequence, () -> readAheadCount, this::applyFile)
+        .thenApply(unused -> state);
+  }
+
+  private CompletableFuture<Boolean> applyFile(LogFile file) {
+    state = state.applyLogFile(file);
+    tailRecordCount += file.body().getRecordsCount();
+    adjustReadAhead(file);
+    boolean isFull =
+        state.tail().getByteCount() + BYTES_PER_RECORD * tailRecordCount >= maxTailByteCount;
+    return isFull && state.getSequence() < publishedSequence
+        ? CheckpointWriter.writeParts(state, PartWriter.createSpillWriter(parts), false)
+            .thenApply(this::rebaseState)
+        : completedFuture(true);
+  }
+
+  /** Sizes the read-ahead so that objects like the recent ones take as much memory as the tail. */
+  private void adjustReadAhead(LogFile file) {
+    long byteCount = file.byteCount() + (long) BYTES_PER_RECORD * file.body().getRecordsCount();
+    recentObjectByteCount = Math.max(byteCount, recentObjectByteCount - recentObjectByteCount / 16);
+    readAheadCount =
+        (int)
+            Longs.constrainToRange(
+                maxTailByteCount / recentObjectByteCount,
+                MIN_READ_AHEAD_COUNT,
+                Math.min(readAheadCount + 1, LogReader.READ_AHEAD_COUNT));
+  }
+
+  private boolean rebaseState(CheckpointManifest manifest) {
+    BatchRuns batches = BatchRuns.openRuns(parts, manifest.getBatches());
+    state =
+        state.rebaseOnCheckpoint(
+            new Checkpoint(state.base().reference(), manifest, batches, parts));
+    parts.deleteSpilledParts(manifest.getObsoleteKeysList());
+    tailRecordCount = 0;
+    return true;
+  }
+}
