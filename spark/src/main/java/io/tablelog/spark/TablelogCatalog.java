@@ -13,6 +13,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
@@ -25,6 +27,7 @@ import org.apache.spark.sql.connector.catalog.SupportsNamespaces;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -70,6 +73,16 @@ public final class TablelogCatalog
 
   @Override
   public Table loadTable(Identifier identifier) throws NoSuchTableException {
+    return new TablelogTable(
+        qualifyName(identifier),
+        findVersion(identifier, getWarehouse()::loadRecentHead)
+            .orElseThrow(() -> new NoSuchTableException(identifier)));
+  }
+
+  /** Loads the target of a write, which ignores {@code max-staleness}. */
+  @Override
+  public Table loadTable(Identifier identifier, Set<TableWritePrivilege> privileges)
+      throws NoSuchTableException {
     return new TablelogTable(qualifyName(identifier), loadHead(identifier));
   }
 
@@ -95,9 +108,14 @@ public final class TablelogCatalog
   }
 
   private Optional<TableVersion> findHead(Identifier identifier) {
+    return findVersion(identifier, getWarehouse()::loadHead);
+  }
+
+  private Optional<TableVersion> findVersion(
+      Identifier identifier, Function<String, TableVersion> loader) {
     try {
       return namespaceExists(identifier.namespace())
-          ? Optional.of(getWarehouse().loadHead(identifier.name()))
+          ? Optional.of(loader.apply(identifier.name()))
           : Optional.empty();
     } catch (TableNotFoundException e) {
       return Optional.empty();
@@ -190,7 +208,7 @@ public final class TablelogCatalog
       return false;
     }
     try {
-      getWarehouse().getCatalog().dropTable(identifier.name());
+      getWarehouse().dropTable(identifier.name());
       return true;
     } catch (TableNotFoundException e) {
       return false;

@@ -124,4 +124,21 @@ class CatalogTest extends SparkFixture {
         .containsExactlyInAnyOrder("0", "1", "0", "1");
     assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("3");
   }
+
+  @Test
+  void seesItsOwnChangesWithAStalenessBound() {
+    spark.conf().set("spark.sql.catalog.lake.max-staleness", "1h");
+    runSql("CREATE TABLE t (id INT)", "INSERT INTO t VALUES (1)");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("1");
+    runSql("ALTER TABLE t ADD COLUMN name STRING", "UPDATE t SET name = 'a'");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("1,a");
+
+    // The other session has no bound, and so a connection of its own.
+    runConcurrently("INSERT INTO t VALUES (2, 'b')").run();
+    runSql("UPDATE t SET name = 'c' WHERE id = 2");
+    assertThat(queryRows("SELECT * FROM t")).containsExactlyInAnyOrder("1,a", "2,c");
+
+    runSql("DROP TABLE t");
+    assertThat(spark.catalog().tableExists("t")).isFalse();
+  }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -116,15 +117,101 @@ class ScanTest extends SparkFixture {
 
     Dataset<Row> lookup = spark.sql("SELECT text = sha2('54321', 512) FROM t WHERE id = 54321");
     assertThat(formatRows(lookup)).containsExactly("true");
+    assertThat(countScannedRows(lookup)).isLessThan(50000);
+  }
+
+  @Test
+  void dividesOneRowGroupAmongTasks() {
+    String rows =
+        """
+        SELECT id, sha2(string(id), 512) AS text, IF(id % 7 = 0, NULL, 'tag' || id % 50) AS tag,
+          IF(id % 11 = 0, NULL, array_repeat(named_struct('x', id, 'y', map('k', id)), int(id % 4))) AS nested
+        FROM range(0, 110000, 1, 1)""";
+    runSql(
+        "CREATE TEMPORARY VIEW expected AS " + rows,
+        "CREATE TABLE t AS SELECT * FROM expected",
+        "ALTER TABLE t ADD COLUMN added INT",
+        "SET spark.sql.files.maxPartitionBytes=1000000");
+    assertThat(listFiles("t")).hasSize(1);
+    assertThat(queryRows("SELECT count(id) FROM t GROUP BY spark_partition_id()"))
+        .hasSizeGreaterThan(3);
+    for (String condition : List.of("true", "id BETWEEN 19000 AND 83000", "tag = 'tag3'")) {
+      String query =
+          "SELECT count(*), sum(hash(id, text, tag, to_json(nested))) FROM %s WHERE " + condition;
+      assertThat(queryRows(query.replace("%s", "t")))
+          .isEqualTo(queryRows(query.replace("%s", "expected")));
+    }
+    assertThat(queryRows("SELECT count_if(added IS NULL) FROM t")).containsExactly("110000");
+
+    runSql("UPDATE t SET added = 1 WHERE id = 54321");
+    assertThat(queryRows("SELECT count(DISTINCT id), count(*), sum(added) FROM t"))
+        .containsExactly("110000,110000,1");
+  }
+
+  @Test
+  void readsEachRowOnceFromSplitsOfSeveralRowGroups() {
+    String location = directory.resolve("files").toString();
+    spark
+        .sql("SELECT id, sha2(string(id), 512) AS text FROM range(0, 60000, 1, 1)")
+        .write()
+        .option("parquet.block.size", 900_000)
+        .parquet(location);
+    runSql(
+        "CALL lake.system.import(table => 't', location => '" + location + "')",
+        "SET spark.sql.files.maxPartitionBytes=1000000");
     assertThat(
-            lookup
-                .queryExecution()
-                .executedPlan()
-                .collectLeaves()
-                .head()
-                .longMetric("numOutputRows")
-                .value())
-        .isLessThan(50000);
+            queryRows("SELECT count(DISTINCT id), count_if(text = sha2(string(id), 512)) FROM t"))
+        .containsExactly("60000,60000");
+  }
+
+  @Test
+  void readsOnlyTheRowsThatALimitNeeds() {
+    runSql(
+        "CREATE TABLE t PARTITIONED BY (p) AS SELECT id, id DIV 60000 AS p FROM range(0, 180000, 1, 1)");
+    for (int limit : new int[] {1, 59_999, 60_001, 150_000}) {
+      assertThat(queryRows("SELECT count(DISTINCT id) FROM (SELECT id FROM t LIMIT " + limit + ")"))
+          .containsExactly(Integer.toString(limit));
+    }
+    assertThat(queryRows("SELECT id DIV 60000 > 0 FROM t WHERE p > 0 LIMIT 2 OFFSET 3"))
+        .containsExactly("true", "true");
+    assertThat(queryRows("SELECT id FROM t WHERE id > 179997 LIMIT 5")).hasSize(2);
+    assertThat(queryRows("SELECT id FROM t ORDER BY id DESC LIMIT 1")).containsExactly("179999");
+
+    Dataset<Row> firstRows = spark.sql("SELECT * FROM t LIMIT 10");
+    assertThat(formatRows(firstRows)).hasSize(10);
+    assertThat(countScannedRows(firstRows)).isLessThan(20);
+  }
+
+  @Test
+  void countsRowsOfPartitionsFromTheLog() {
+    runSql(
+        "CREATE TABLE t PARTITIONED BY (p) AS SELECT id, nullif(id DIV 100000, 2) AS p FROM range(300000)");
+    Map<String, Integer> expectedCounts =
+        Map.of(
+            "p = 1", 100_000,
+            "p != 1", 100_000,
+            "NOT (p <=> 1)", 200_000,
+            "p IS NULL OR p = 0", 200_000,
+            "p NOT IN (1, NULL)", 0,
+            "p = 1 AND id < 100010", 10,
+            "p = 1 OR id = 0", 100_001);
+    expectedCounts.forEach(
+        (condition, count) ->
+            assertThat(queryRows("SELECT count(*) FROM t WHERE " + condition))
+                .as(condition)
+                .containsExactly(count.toString()));
+    assertThat(spark.sql("SELECT count(*) FROM t WHERE p = 1").queryExecution().toString())
+        .contains("LocalTableScan");
+  }
+
+  private static long countScannedRows(Dataset<Row> query) {
+    return query
+        .queryExecution()
+        .executedPlan()
+        .collectLeaves()
+        .head()
+        .longMetric("numOutputRows")
+        .value();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.apache.hadoop.mapred.FileSplit;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 import org.apache.parquet.HadoopReadOptions;
+import org.apache.parquet.filter2.compat.FilterCompat;
 import org.apache.parquet.filter2.predicate.FilterApi;
 import org.apache.parquet.filter2.predicate.FilterPredicate;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -36,8 +37,6 @@ import scala.Option;
 
 /** Runs Spark's vectorized Parquet reader on a stream, with no Hadoop file system for the store. */
 public final class VectorizedFileReader {
-  private static final String REBASE_MODE = "CORRECTED";
-
   // The reader requires a Hadoop path, but never opens it when it is given a stream and a footer.
   private static final org.apache.hadoop.fs.Path UNOPENED_PATH =
       new org.apache.hadoop.fs.Path("file:///tablelog-data-file");
@@ -54,7 +53,9 @@ public final class VectorizedFileReader {
       TableDefinition definition, StructType columns, List<Filter> filters, int batchRowCount)
       implements Serializable {}
 
-  /** Returns a reader of batches from the row groups whose midpoint is in the byte range. */
+  /**
+   * Returns a reader of batches of the rows of a split. Adjacent byte ranges have adjacent rows.
+   */
   public static VectorizedParquetRecordReader openReader(
       Request request, DataFile file, SeekableInputStream stream, long offset, long length)
       throws IOException, InterruptedException {
@@ -64,9 +65,7 @@ public final class VectorizedFileReader {
             new FileStatus(file.getByteCount(), false, 1, 0, 0, UNOPENED_PATH), configuration);
     ParquetMetadata footer =
         ParquetFileReader.readFooter(
-            inputFile,
-            HadoopReadOptions.builder(configuration).withRange(offset, offset + length).build(),
-            stream);
+            inputFile, HadoopReadOptions.builder(configuration).build(), stream);
     MessageType fileSchema = footer.getFileMetaData().getSchema();
     FileProjection projection =
         new FileProjection(request.definition(), fileSchema, file.hasFieldIds(), configuration);
@@ -74,18 +73,30 @@ public final class VectorizedFileReader {
     configuration.set(
         ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(),
         projection.renameColumns(request.columns()).json());
-    convertFilters(request, fileSchema, projection)
-        .ifPresent(filter -> ParquetInputFormat.setFilterPredicate(configuration, filter));
 
-    VectorizedParquetRecordReader reader =
-        new VectorizedParquetRecordReader(
-            null, REBASE_MODE, "UTC", REBASE_MODE, "UTC", false, request.batchRowCount());
+    SelectionRecordReader reader = new SelectionRecordReader(request.batchRowCount());
     reader.initialize(
-        new FileSplit(UNOPENED_PATH, offset, length, new String[0]),
+        new FileSplit(UNOPENED_PATH, 0, file.getByteCount(), new String[0]),
         new TaskAttemptContextImpl(configuration, new TaskAttemptID()),
         Option.apply(inputFile),
         Option.apply(stream),
-        Option.apply(footer));
+        Option.apply(new ParquetMetadata(footer.getFileMetaData(), List.of())));
+
+    var intervals =
+        RowSelection.findIntervals(footer.getBlocks(), file.getByteCount(), offset, length);
+    FilterCompat.Filter filter =
+        convertFilters(request, fileSchema, projection)
+            .map(FilterCompat::get)
+            .orElse(FilterCompat.NOOP);
+    ParquetFileReader pages =
+        new ParquetFileReader(
+            inputFile,
+            new ParquetMetadata(
+                footer.getFileMetaData(),
+                footer.getBlocks().stream().filter(intervals::containsKey).toList()),
+            HadoopReadOptions.builder(configuration).withRecordFilter(filter).build(),
+            stream);
+    reader.setSelection(new RowSelection(pages, reader.getRequestedSchema(), filter, intervals));
     reader.enableReturningBatches();
     return reader;
   }

@@ -52,9 +52,13 @@ public abstract class FileScan
   /** Returns the files that remain after the runtime filters so far. */
   public synchronized List<DataFile> getFiles() {
     if (files == null) {
-      files = version.snapshot().scanFiles(predicate);
+      files = planFiles();
     }
     return files;
+  }
+
+  List<DataFile> planFiles() {
+    return version.snapshot().scanFiles(predicate);
   }
 
   synchronized void retainFiles(java.util.function.Predicate<DataFile> condition) {

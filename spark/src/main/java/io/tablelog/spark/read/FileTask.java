@@ -1,27 +1,49 @@
 package io.tablelog.spark.read;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.math.LongMath;
 import io.tablelog.core.file.DataFile;
 import java.io.Serializable;
+import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 
 /** The byte ranges that one Spark task reads. */
 public record FileTask(List<Split> splits) implements InputPartition {
-  /** The row groups of {@code file} whose midpoint is in a byte range. */
-  public record Split(DataFile file, long offset, long length) implements Serializable {}
+  /** A shorter split would cost more in requests and dictionary pages than it saves. */
+  private static final long MIN_SPLIT_BYTES = 1 << 20;
 
-  private record TaskLoad(List<Split> splits, long cost) {}
+  /** The share of the rows of {@code file} that a byte range is of its size. */
+  public record Split(DataFile file, long offset, long length) implements Serializable {}
 
   /** Returns a task that reads whole files in order. */
   public static FileTask ofFiles(List<DataFile> files) {
     return new FileTask(
         files.stream().map(file -> new Split(file, 0, file.getByteCount())).toList());
+  }
+
+  /** Returns a task that reads the first {@code rowCount} rows of {@code files}, or a few more. */
+  static FileTask ofFirstRows(List<DataFile> files, long rowCount) {
+    List<Split> splits = new ArrayList<>();
+    long remainingRowCount = rowCount;
+    for (DataFile file : files) {
+      if (remainingRowCount > 0) {
+        long length =
+            remainingRowCount >= file.getRowCount()
+                ? file.getByteCount()
+                : LongMath.divide(
+                    Math.multiplyExact(remainingRowCount, file.getByteCount()),
+                    file.getRowCount(),
+                    RoundingMode.CEILING);
+        splits.add(new Split(file, 0, length));
+        remainingRowCount -= file.getRowCount();
+      }
+    }
+    return new FileTask(splits);
   }
 
   /** Splits and packs files by the session's {@code spark.sql.files.*} settings. */
@@ -32,25 +54,29 @@ public record FileTask(List<Split> splits) implements InputPartition {
     long maxTaskBytes =
         Math.max(
             1, FilePartition.maxSplitBytes(session, (scala.Function0<Object>) () -> totalCost));
-    List<Split> splits = new ArrayList<>();
-    for (DataFile file : files) {
-      long splitBytes = splittable ? maxTaskBytes : file.getByteCount();
-      for (long offset = 0; offset < file.getByteCount(); offset += splitBytes) {
-        splits.add(new Split(file, offset, Math.min(splitBytes, file.getByteCount() - offset)));
-      }
-    }
-    splits.sort(Comparator.comparingLong(Split::length).reversed());
+    long taskCount = Math.max(1, Math.round((double) totalCost / maxTaskBytes));
+    double taskCost = (double) totalCost / taskCount;
 
-    // Each split goes to the task with the least work, so that no short last wave of tasks remains.
-    long taskCount =
-        Math.min(splits.size(), Math.max(1, Math.round((double) totalCost / maxTaskBytes)));
-    Queue<TaskLoad> tasks = new PriorityQueue<>(Comparator.comparingLong(TaskLoad::cost));
-    for (Split split : splits) {
-      TaskLoad lightest =
-          tasks.size() < taskCount ? new TaskLoad(new ArrayList<>(), 0) : tasks.remove();
-      lightest.splits().add(split);
-      tasks.add(new TaskLoad(lightest.splits(), lightest.cost() + split.length() + openCost));
+    // The files' costs are laid end to end and cut into equal parts, so all tasks end together.
+    ListMultimap<Long, Split> splitsByTask = MultimapBuilder.treeKeys().arrayListValues().build();
+    long fileStart = 0;
+    for (DataFile file : files) {
+      long byteCount = file.getByteCount();
+      double costPerByte = (double) (byteCount + openCost) / byteCount;
+      for (long offset = 0, end; offset < byteCount; offset = end) {
+        double earliestCut = fileStart + (offset + MIN_SPLIT_BYTES) * costPerByte;
+        double cut = Math.ceil(earliestCut / taskCost) * taskCost;
+        end = (long) ((cut - fileStart) / costPerByte);
+        if (!splittable || end > byteCount - MIN_SPLIT_BYTES) {
+          end = byteCount;
+        }
+        double midpoint = fileStart + (offset + end) * costPerByte / 2;
+        splitsByTask.put((long) (midpoint / taskCost), new Split(file, offset, end - offset));
+      }
+      fileStart += byteCount + openCost;
     }
-    return tasks.stream().map(task -> new FileTask(task.splits())).toArray(InputPartition[]::new);
+    return splitsByTask.asMap().values().stream()
+        .map(splits -> new FileTask(List.copyOf(splits)))
+        .toArray(InputPartition[]::new);
   }
 }

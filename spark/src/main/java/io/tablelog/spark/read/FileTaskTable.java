@@ -16,6 +16,7 @@ import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
@@ -91,11 +92,14 @@ public final class FileTaskTable implements SupportsRead {
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-    return new TablelogScanBuilder(
-        version.getSchema(),
-        (readSchema, conjuncts) ->
-            new FixedScan(
-                readSchema, SparkPredicates.convertConservatively(version.getSchema(), conjuncts)));
+    return new TablelogScanBuilder(version.getSchema()) {
+      @Override
+      public Scan build() {
+        return new FixedScan(
+            getReadSchema(),
+            SparkPredicates.convertConservatively(version.getSchema(), getPredicates()));
+      }
+    };
   }
 
   private final class FixedScan extends FileScan {

@@ -1,15 +1,19 @@
 package io.tablelog.spark.read;
 
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.spark.convert.SparkPredicates;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.internal.connector.PredicateUtils;
@@ -20,20 +24,43 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 /** The scan of a query. It skips files, row groups and pages, and can be read as a stream. */
 public final class QueryScan extends FileScan {
   private final CaseInsensitiveStringMap options;
+  private final OptionalInt limit;
+  private final Supplier<List<DataFile>> planner;
   private final List<Object> identity;
 
-  public QueryScan(
+  /**
+   * Creates a scan of the files from {@code planner}.
+   *
+   * @param limit if present, all rows of those files match, and the query needs only this many
+   */
+  QueryScan(
       TableVersion version,
       StructType readSchema,
       Predicate[] conjuncts,
-      CaseInsensitiveStringMap options) {
+      OptionalInt limit,
+      CaseInsensitiveStringMap options,
+      Supplier<List<DataFile>> planner) {
     super(
         version,
         readSchema,
         SparkPredicates.convertConservatively(version.getSchema(), conjuncts),
         convertFilters(version.getSchema(), conjuncts));
     this.options = options;
-    this.identity = List.of(version.getIdentity(), readSchema, List.of(conjuncts), options);
+    this.limit = limit;
+    this.planner = planner;
+    this.identity = List.of(version.getIdentity(), readSchema, List.of(conjuncts), limit, options);
+  }
+
+  @Override
+  List<DataFile> planFiles() {
+    return planner.get();
+  }
+
+  @Override
+  public InputPartition[] planInputPartitions() {
+    return limit.isPresent()
+        ? new InputPartition[] {FileTask.ofFirstRows(getFiles(), limit.getAsInt())}
+        : super.planInputPartitions();
   }
 
   private static List<Filter> convertFilters(Schema schema, Predicate[] conjuncts) {

@@ -1,24 +1,53 @@
 package io.tablelog.spark.read;
 
+import com.google.common.base.Suppliers;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.convert.SparkPredicates;
 import io.tablelog.spark.session.TableVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
 import org.apache.spark.sql.connector.expressions.aggregate.CountStar;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.LocalScan;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.SupportsPushDownAggregates;
+import org.apache.spark.sql.connector.read.SupportsPushDownLimit;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
-/** Builds a query's scan, or answers an unfiltered COUNT(*) from the snapshot's total. */
+/**
+ * Builds a query's scan. Spark offers a limit or an aggregation only when it has no predicate left
+ * to evaluate, so every row of the planned files then matches.
+ */
 public final class QueryScanBuilder extends TablelogScanBuilder
-    implements SupportsPushDownAggregates {
-  private final long rowCount;
+    implements SupportsPushDownAggregates, SupportsPushDownLimit {
+  /**
+   * A smaller result may be the dimension side of a join. Spark prunes the other side's partitions
+   * at run time only if a filter remains on this side.
+   */
+  private static final long MIN_UNFILTERED_ROW_COUNT = 100_000;
+
+  /** One task reads a pushed limit, so a larger one is left to Spark. */
+  private static final int MAX_LIMIT = 100_000;
+
+  private final TableVersion version;
+  private final CaseInsensitiveStringMap options;
+  private final Supplier<List<DataFile>> files;
+  private OptionalInt limit = OptionalInt.empty();
   private boolean countsRows;
 
-  private record CountScan(long rowCount) implements LocalScan {
+  /** The answer to COUNT(*), from the log. */
+  public record CountScan(long rowCount, io.tablelog.core.expression.Predicate predicate)
+      implements LocalScan {
     @Override
     public StructType readSchema() {
       return new StructType().add("count", DataTypes.LongType, false);
@@ -31,10 +60,32 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   public QueryScanBuilder(TableVersion version, CaseInsensitiveStringMap options) {
-    super(
-        version.getSchema(),
-        (readSchema, conjuncts) -> new QueryScan(version, readSchema, conjuncts, options));
-    this.rowCount = version.snapshot().getRowCount();
+    super(version.getSchema());
+    this.version = version;
+    this.options = options;
+    this.files = Suppliers.memoize(() -> version.snapshot().scanFiles(convertPredicates()));
+  }
+
+  /** Returns the conjuncts that Spark must evaluate: all but those that partitions decide. */
+  @Override
+  public Predicate[] pushPredicates(Predicate[] conjuncts) {
+    return Arrays.stream(super.pushPredicates(conjuncts))
+        .filter(conjunct -> !isDecidedByPartitions(conjunct))
+        .toArray(Predicate[]::new);
+  }
+
+  private boolean isDecidedByPartitions(Predicate conjunct) {
+    Schema schema = version.getSchema();
+    return SparkPredicates.convertExactly(schema, conjunct)
+        .map(predicate -> predicate.bindToSchema(schema))
+        .filter(this::readsOnlyPartitionFields)
+        .filter(bound -> files.get().stream().allMatch(bound::mustMatch))
+        .filter(bound -> countPlannedRows() >= MIN_UNFILTERED_ROW_COUNT)
+        .isPresent();
+  }
+
+  private boolean readsOnlyPartitionFields(BoundPredicate predicate) {
+    return version.getDefinition().getPartitionFieldIds().containsAll(predicate.getFieldIds());
   }
 
   @Override
@@ -44,7 +95,6 @@ public final class QueryScanBuilder extends TablelogScanBuilder
         && aggregation.aggregateExpressions()[0] instanceof CountStar;
   }
 
-  /** Spark offers no aggregation while it has a predicate to evaluate. */
   @Override
   public boolean pushAggregation(Aggregation aggregation) {
     countsRows = supportCompletePushDown(aggregation);
@@ -52,7 +102,49 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   @Override
+  public boolean pushLimit(int rowCount) {
+    limit = rowCount <= MAX_LIMIT ? OptionalInt.of(rowCount) : OptionalInt.empty();
+    return limit.isPresent();
+  }
+
+  @Override
   public Scan build() {
-    return countsRows ? new CountScan(rowCount) : super.build();
+    boolean filtered = getPredicates().length > 0;
+    if (countsRows) {
+      return new CountScan(
+          filtered ? countPlannedRows() : version.snapshot().getRowCount(), convertPredicates());
+    }
+    return new QueryScan(
+        version,
+        getReadSchema(),
+        getPredicates(),
+        limit,
+        options,
+        limit.isEmpty()
+            ? files
+            : () ->
+                takeFirstFiles(
+                    filtered ? files.get() : version.snapshot().iterateFiles(convertPredicates())));
+  }
+
+  private List<DataFile> takeFirstFiles(Iterable<DataFile> candidates) {
+    List<DataFile> taken = new ArrayList<>();
+    long rowCount = 0;
+    for (DataFile file : candidates) {
+      taken.add(file);
+      rowCount += file.getRowCount();
+      if (rowCount >= limit.orElseThrow()) {
+        break;
+      }
+    }
+    return taken;
+  }
+
+  private long countPlannedRows() {
+    return files.get().stream().mapToLong(DataFile::getRowCount).sum();
+  }
+
+  private io.tablelog.core.expression.Predicate convertPredicates() {
+    return SparkPredicates.convertConservatively(version.getSchema(), getPredicates());
   }
 }

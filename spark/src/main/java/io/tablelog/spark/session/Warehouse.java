@@ -27,10 +27,12 @@ public final class Warehouse {
 
   private final Catalog catalog;
   private final StorageAccess storage;
+  private final Duration maxStaleness;
   private final Map<String, Table> tables = new ConcurrentHashMap<>();
 
-  private Warehouse(Catalog catalog, StorageAccess storage) {
+  private Warehouse(Catalog catalog, StorageAccess storage, Duration maxStaleness) {
     this.catalog = catalog;
+    this.maxStaleness = maxStaleness;
     this.storage = storage;
   }
 
@@ -53,14 +55,16 @@ public final class Warehouse {
         catalogName);
     String servers =
         options.getOrDefault("servers", environment.getOrDefault("TABLELOG_SERVERS", ""));
+    // Zero by default, so that a query sees every earlier commit. A bound saves a query two storage
+    // round trips; set it for dashboards. See journal/spark-connector.md.
+    Duration maxStaleness = parseDuration(options.getOrDefault("max-staleness", "0s"));
     CatalogBuilder builder =
         Catalog.builder()
             .setWarehouse(location)
             .setEnvironment(environment)
             .setServers(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(servers))
             .setOwner("spark " + applicationId);
-    Optional.ofNullable(options.getOrDefault("token", environment.get("TABLELOG_TOKEN")))
-        .ifPresent(builder::setToken);
+    Optional.ofNullable(options.get("token")).ifPresent(builder::setToken);
     Optional.ofNullable(options.get("trusted-certificates"))
         .map(Path::of)
         .ifPresent(builder::setTrustedCertificates);
@@ -70,7 +74,7 @@ public final class Warehouse {
     Optional.ofNullable(options.get("request-timeout"))
         .map(Warehouse::parseDuration)
         .ifPresent(builder::setRequestTimeout);
-    return new Warehouse(builder.build(), storage);
+    return new Warehouse(builder.build(), storage, maxStaleness);
   }
 
   /** Parses a duration in Spark's syntax, such as "30s" or "10min". */
@@ -92,10 +96,33 @@ public final class Warehouse {
    * @throws TableNotFoundException if there is no such table
    */
   public TableVersion loadHead(String name) {
+    return loadVersion(name, Duration.ZERO);
+  }
+
+  /**
+   * Returns a version that was the head at most {@code max-staleness} ago, and has every commit
+   * that was made through this object.
+   *
+   * @throws TableNotFoundException if there is no such table
+   */
+  public TableVersion loadRecentHead(String name) {
+    return loadVersion(name, maxStaleness);
+  }
+
+  /** Drops a table, and its handle, on which a stale read could still succeed. */
+  public void dropTable(String name) {
+    try {
+      catalog.dropTable(name);
+    } finally {
+      tables.remove(name);
+    }
+  }
+
+  private TableVersion loadVersion(String name, Duration staleness) {
     Table table = tables.get(name);
     if (table != null) {
       try {
-        return new TableVersion(table, table.getSnapshot(), storage, false);
+        return new TableVersion(table, table.getSnapshot(staleness), storage, false);
       } catch (TableNotFoundException | TableDroppedException e) {
         // A handle belongs to one incarnation, and the name may have a newer one.
         tables.remove(name, table);

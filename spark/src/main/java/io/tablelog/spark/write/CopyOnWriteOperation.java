@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperation;
@@ -71,13 +72,14 @@ public final class CopyOnWriteOperation implements RowLevelOperation {
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-    return new TablelogScanBuilder(
-        target.getSchema(),
-        (readSchema, conjuncts) -> {
-          RewriteScan built = new RewriteScan(target, readSchema, conjuncts);
-          scan = built;
-          return built;
-        });
+    return new TablelogScanBuilder(target.getSchema()) {
+      @Override
+      public Scan build() {
+        RewriteScan built = new RewriteScan(target, getReadSchema(), getPredicates());
+        scan = built;
+        return built;
+      }
+    };
   }
 
   @Override

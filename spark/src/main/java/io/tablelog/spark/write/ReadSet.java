@@ -7,6 +7,7 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.spark.read.FileScan;
+import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
@@ -56,6 +57,10 @@ public final class ReadSet {
           if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof FileScan scan) {
             addRead(scan.getVersion(), scan.getPredicate());
+          } else if (node instanceof DataSourceV2ScanRelation relation
+              && relation.scan() instanceof QueryScanBuilder.CountScan count
+              && relation.relation().table() instanceof VersionedTable table) {
+            addRead(table.getTableVersion(), count.predicate());
           } else if (node instanceof DataSourceV2ScanRelation relation) {
             addPlan(relation.relation());
           } else if (node instanceof DataSourceV2Relation relation

@@ -1,0 +1,124 @@
+package io.tablelog.spark.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.filter2.compat.FilterCompat;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
+import org.apache.parquet.internal.column.columnindex.OffsetIndexBuilder;
+import org.apache.parquet.internal.filter2.columnindex.ColumnIndexFilter;
+import org.apache.parquet.internal.filter2.columnindex.RowRanges;
+import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
+
+/** The pages of a file that hold the rows of one split that may match a filter. */
+final class RowSelection implements Closeable {
+  private final ParquetFileReader file;
+  private final Queue<SelectedRows> remainingGroups = new ArrayDeque<>();
+
+  private record SelectedRows(int rowGroupIndex, RowRanges rows) {}
+
+  /** The rows of one row group from index {@code start} up to, but excluding, {@code end}. */
+  record RowInterval(long start, long end) {
+    private RowRanges toRanges() {
+      // RowRanges has no public constructor, but can be made from the only page of an index.
+      OffsetIndexBuilder pages = OffsetIndexBuilder.getBuilder();
+      pages.add(0, 0, start);
+      return RowRanges.create(end, IntStream.of(0).iterator(), pages.build());
+    }
+  }
+
+  /**
+   * Selects rows of {@code file}, which has only row groups that are keys of {@code intervals}.
+   *
+   * @param columns must include those of {@code filter}
+   */
+  RowSelection(
+      ParquetFileReader file,
+      MessageType columns,
+      FilterCompat.Filter filter,
+      Map<BlockMetaData, RowInterval> intervals) {
+    this.file = file;
+    file.setRequestedSchema(columns);
+    Set<ColumnPath> paths =
+        columns.getPaths().stream().map(ColumnPath::get).collect(Collectors.toSet());
+    List<BlockMetaData> groups = file.getRowGroups();
+    for (int index = 0; index < groups.size(); index++) {
+      RowRanges rows = requireNonNull(intervals.get(groups.get(index))).toRanges();
+      if (FilterCompat.isFilteringRequired(filter)) {
+        rows =
+            RowRanges.intersection(
+                rows,
+                ColumnIndexFilter.calculateRowRanges(
+                    filter,
+                    file.getColumnIndexStore(index),
+                    paths,
+                    groups.get(index).getRowCount()));
+      }
+      if (rows.rowCount() > 0) {
+        remainingGroups.add(new SelectedRows(index, rows));
+      }
+    }
+  }
+
+  /**
+   * Returns the rows of a split, by row group. A split that covers a share of the file's bytes has
+   * the same share of its rows, so that several tasks can read one row group. A row group without
+   * offset indexes cannot be divided, and belongs to the split that has its first row.
+   */
+  static Map<BlockMetaData, RowInterval> findIntervals(
+      List<BlockMetaData> groups, long fileByteCount, long offset, long length) {
+    long fileRowCount = groups.stream().mapToLong(BlockMetaData::getRowCount).sum();
+    long start = scaleOffset(offset, fileRowCount, fileByteCount);
+    long end = scaleOffset(offset + length, fileRowCount, fileByteCount);
+    Map<BlockMetaData, RowInterval> intervals = new IdentityHashMap<>();
+    for (BlockMetaData group : groups) {
+      long rowCount = group.getRowCount();
+      if (group.getColumns().stream().allMatch(chunk -> chunk.getOffsetIndexReference() != null)) {
+        if (Math.max(start, 0) < Math.min(end, rowCount)) {
+          intervals.put(group, new RowInterval(Math.max(start, 0), Math.min(end, rowCount)));
+        }
+      } else if (start <= 0 && 0 < end && rowCount > 0) {
+        intervals.put(group, new RowInterval(0, rowCount));
+      }
+      start -= rowCount;
+      end -= rowCount;
+    }
+    return intervals;
+  }
+
+  private static long scaleOffset(long offset, long rowCount, long byteCount) {
+    return BigInteger.valueOf(offset)
+        .multiply(BigInteger.valueOf(rowCount))
+        .divide(BigInteger.valueOf(byteCount))
+        .longValueExact();
+  }
+
+  long getRemainingRowCount() {
+    return remainingGroups.stream().mapToLong(group -> group.rows().rowCount()).sum();
+  }
+
+  /** Fetches the selected pages of the next row group, or returns null after the last. */
+  @Nullable PageReadStore readNextRowGroup() throws IOException {
+    SelectedRows next = remainingGroups.poll();
+    return next == null ? null : file.readFilteredRowGroup(next.rowGroupIndex(), next.rows());
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

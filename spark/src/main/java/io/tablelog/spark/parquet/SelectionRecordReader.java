@@ -1,0 +1,48 @@
+package io.tablelog.spark.parquet;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import org.apache.parquet.schema.MessageType;
+import org.apache.spark.sql.execution.datasources.parquet.SpecificParquetRecordReaderBase;
+import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
+
+/** Spark's vectorized decoder on a {@link RowSelection}. Spark itself splits only by row group. */
+final class SelectionRecordReader extends VectorizedParquetRecordReader {
+  private static final String REBASE_MODE = "CORRECTED";
+
+  SelectionRecordReader(int batchRowCount) {
+    super(null, REBASE_MODE, "UTC", REBASE_MODE, "UTC", false, batchRowCount);
+  }
+
+  /** Returns the file's columns that the initialized reader decodes. */
+  MessageType getRequestedSchema() {
+    return requestedSchema;
+  }
+
+  /** Replaces the input of the initialized reader, which must not have read a batch. */
+  void setSelection(RowSelection selection) throws IOException {
+    InvocationHandler handler =
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "readNextRowGroup" -> selection.readNextRowGroup();
+              case "close" -> {
+                selection.close();
+                yield null;
+              }
+              default -> throw new UnsupportedOperationException(method.toString());
+            };
+    // The field is protected, but its interface is package-private, so only a proxy implements it.
+    try {
+      Field field = SpecificParquetRecordReaderBase.class.getDeclaredField("reader");
+      field.setAccessible(true);
+      Class<?> type = field.getType();
+      field.set(
+          this, Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("This Spark version has an incompatible Parquet reader", e);
+    }
+    totalRowCount = selection.getRemainingRowCount();
+  }
+}
