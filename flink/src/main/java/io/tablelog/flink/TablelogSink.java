@@ -46,7 +46,11 @@ public final class TablelogSink
   private TablelogSink(Builder builder) {
     connection =
         new TableConnection(
-            builder.warehouse, builder.tableName, builder.servers, builder.environment);
+            builder.warehouse,
+            builder.tableName,
+            builder.servers,
+            !builder.directFallback,
+            builder.environment);
     writerId = builder.writerId;
     leaseTimeout = builder.leaseTimeout;
     try (Catalog catalog = connection.openCatalog()) {
@@ -100,6 +104,7 @@ public final class TablelogSink
     private final String warehouse;
     private final String tableName;
     private List<String> servers = List.of();
+    private boolean directFallback = true;
     private Map<String, String> environment = Map.of();
     private @Nullable String writerId;
     private Duration leaseTimeout = DEFAULT_LEASE_TIMEOUT;
@@ -112,6 +117,12 @@ public final class TablelogSink
     /** Sets the table servers. The default is {@code TABLELOG_SERVERS}, or else direct mode. */
     public Builder setServers(List<String> addresses) {
       servers = List.copyOf(addresses);
+      return this;
+    }
+
+    /** Sets whether to use storage directly while no server is reachable. The default is true. */
+    public Builder setDirectFallback(boolean enabled) {
+      directFallback = enabled;
       return this;
     }
 

@@ -30,6 +30,8 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
       ConfigOptions.key("table").stringType().noDefaultValue();
   private static final ConfigOption<String> SERVERS =
       ConfigOptions.key("servers").stringType().defaultValue("");
+  private static final ConfigOption<Boolean> DIRECT_FALLBACK =
+      ConfigOptions.key("direct-fallback").booleanType().defaultValue(true);
   private static final ConfigOption<String> WRITER_ID =
       ConfigOptions.key("writer-id").stringType().noDefaultValue();
   private static final ConfigOption<Duration> LEASE_TIMEOUT =
@@ -51,7 +53,7 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
 
   @Override
   public Set<ConfigOption<?>> optionalOptions() {
-    return Set.of(TABLE, SERVERS, WRITER_ID, LEASE_TIMEOUT, ENVIRONMENT);
+    return Set.of(TABLE, SERVERS, DIRECT_FALLBACK, WRITER_ID, LEASE_TIMEOUT, ENVIRONMENT);
   }
 
   @Override
@@ -65,6 +67,7 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
         TablelogSink.builder(options.get(WAREHOUSE), tableName)
             .setServers(
                 Splitter.on(',').trimResults().omitEmptyStrings().splitToList(options.get(SERVERS)))
+            .setDirectFallback(options.get(DIRECT_FALLBACK))
             .setEnvironment(options.get(ENVIRONMENT))
             .setLeaseTimeout(options.get(LEASE_TIMEOUT));
     options.getOptional(WRITER_ID).ifPresent(builder::setWriterId);

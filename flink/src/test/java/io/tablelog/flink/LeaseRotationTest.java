@@ -25,7 +25,7 @@ class LeaseRotationTest extends FlinkFixture {
     List<DataFile> files = new ArrayList<>();
     try (TablelogSinkWriter writer =
         new TablelogSinkWriter(
-            new TableConnection(getWarehouse(), "t", List.of(), Map.of()),
+            new TableConnection(getWarehouse(), "t", List.of(), false, Map.of()),
             table.getSnapshot().getIncarnation(),
             definition,
             leaseTimeout)) {

@@ -71,7 +71,8 @@ class RowFormatTest extends FlinkFixture {
     Row sparse = Row.withNames();
     sparse.setField("nested", Row.of(Arrays.asList(null, 4), Map.of()));
 
-    TableConnection connection = new TableConnection(getWarehouse(), "t", List.of(), Map.of());
+    TableConnection connection =
+        new TableConnection(getWarehouse(), "t", List.of(), false, Map.of());
     try (TablelogSinkWriter writer =
         new TablelogSinkWriter(
             connection, table.getSnapshot().getIncarnation(), ALL_TYPES, Duration.ofHours(1))) {

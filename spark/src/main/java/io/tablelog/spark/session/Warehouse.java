@@ -63,6 +63,7 @@ public final class Warehouse {
             .setWarehouse(location)
             .setEnvironment(environment)
             .setServers(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(servers))
+            .setDirectFallback(options.getBoolean("direct-fallback", true))
             .setOwner("spark " + applicationId);
     Optional.ofNullable(options.get("token")).ifPresent(builder::setToken);
     Optional.ofNullable(options.get("trusted-certificates"))

@@ -1,0 +1,58 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.HistoryEntry;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Connects the shaded jar to a server process that requires TLS and a token. */
+class SecureServerIT extends SparkFixture {
+  @Test
+  void commitsAsThePrincipalOfItsToken() throws Exception {
+    Process server =
+        new ProcessBuilder("../.ci/run-secure-server", directory.toString())
+            .redirectError(directory.resolve("server.log").toFile())
+            .start();
+    try {
+      String address = server.inputReader(StandardCharsets.UTF_8).readLine();
+      assertThat(address).as(Files.readString(directory.resolve("server.log"))).isNotNull();
+      addCatalog("secure", address, Map.of());
+      runSql(
+          "CREATE TABLE secure.default.t AS SELECT id FROM range(3)",
+          "UPDATE secure.default.t SET id = 10 WHERE id = 1");
+      assertThat(queryRows("SELECT sum(id) FROM secure.default.t")).containsExactly("12");
+      assertThat(catalog.loadTable("t").readHistory(0, getVersion("t")))
+          .extracting(HistoryEntry::principal)
+          .containsOnly("connector");
+
+      addCatalog("unknown", address, Map.of("token", "unknown-token"));
+      assertThatThrownBy(() -> queryRows("SELECT * FROM unknown.default.t"))
+          .hasStackTraceContaining("PermissionDeniedException");
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private void addCatalog(String name, String address, Map<String, String> overrides) {
+    String prefix = "spark.sql.catalog." + name;
+    spark.conf().set(prefix, TablelogCatalog.class.getName());
+    Map.of(
+            "warehouse",
+            directory.resolve("warehouse").toString(),
+            "servers",
+            address,
+            "token",
+            "connector-token",
+            "trusted-certificates",
+            directory.resolve("chain.pem").toString(),
+            "direct-fallback",
+            "false")
+        .forEach(
+            (key, value) ->
+                spark.conf().set(prefix + "." + key, overrides.getOrDefault(key, value)));
+  }
+}
