@@ -16,3 +16,16 @@ The figures are in docs/clusters.md. This entry records what the runs changed.
   100-second workload on a smaller table.
 - The soak ran before the simulator batched its deletions and before the cleanup changes. It was not
   repeated, so it does not show whether its one slow period is gone.
+
+## Review of the retried file creation
+
+This is a model-made review by an author who did not write the change. The retry is as strict as the promises need, and is unchanged.
+
+- It could hide a wrong deletion by creating the file again. It does not: the checker reads the simulator's durable record of each key's
+  first deletion, and not the keys that exist at the end. `recordsDeletionsOfAbsentAndRecreatedKeys` tests that record.
+- It repeats no call to Tablelog. A commit is sent only after its files exist, and is recorded as before.
+- Its 60 attempts last at least 30 s, as an upload's retries do, and longer if each attempt waits for a timeout. That can turn a failed
+  attempt into a slow one, which affects availability figures and no promise.
+- It makes the run stricter for serializability and retention, because merges now commit across the outage.
+
+The benchmark does not check that the store kept a created file through a power loss. That is the simulator's durability, which its own tests cover.

@@ -59,3 +59,20 @@ staged list. The price is a real leak that no option removes. It wastes space on
 The exemption was also wider than that leak: in such a seed it excused every metadata object, including those with a correct timestamp. It
 now excuses only objects whose own timestamp is over 7 days old, and seeds 1,000,000 to 1,099,999 pass with it. The narrowing only adds
 failures, and has had no second review. The check can still miss a backdated object that an incremental sweep should have deleted.
+
+## Second review: both exemptions are gone
+
+This is a model-made review by an author who wrote neither the relaxed checks nor their narrowing.
+
+The narrowing was correct as far as it went: it excused only objects stamped over 7 days earlier, and could only add failures. It was not
+as strict as the manual's promise that cleanup leaves no garbage. It still excused a real leak, and beside it stood a wider exemption that
+the first review left alone: after any damage to any checkpoint object, every key under `metadata/` could remain.
+
+Both leaks came from the full sweep's filter by modification time, which bounded its search of the log. Without that filter, each sweep
+would follow the log back to the oldest staged list. The sweep now stores a digest of each lease that has only staged lists, and searches
+for the others, so no timestamp matters. The final check has no exemption. After damage, a seed first publishes one more checkpoint and
+commits once more, because nothing tells which older parts a lost manifest still uses until retention has passed it. Each leak has a
+scripted test in `CleanupTest`, which fails with the old sweep.
+
+Ending seeds that may drop the table with a full sweep stays justified. The gap that the first review named, a lease that a drop closes and
+the incremental sweep skips, now has a test: `deletesTheOrphansOfALeaseThatADropClosed`.

@@ -15,7 +15,9 @@ import io.tablelog.verification.SimulatedStorage.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -283,6 +285,78 @@ class CleanupTest extends ScenarioTest {
     appendAndClose("a");
 
     assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/1/3/late");
+  }
+
+  @Test
+  void findsLateMetadataThatTheStoreStampedInThePast() {
+    cluster.partByteCount = 128;
+    appendAndClose("a");
+    deleteRows("a");
+    runCleanup(NO_RETENTION.withFullSweep(true));
+    // The second key is beside a staged file list, which the first sweep found to be permanent.
+    List<String> lateKeys = List.of("metadata/1/9/late", "metadata/2/9/late");
+    storage.clockOffset = Duration.ofDays(-400);
+    lateKeys.forEach(
+        key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
+    storage.clockOffset = Duration.ZERO;
+
+    assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).sampleKeys())
+        .containsExactlyInAnyOrderElementsOf(lateKeys);
+  }
+
+  @Test
+  void findsOldPartsThatOnlyALostManifestListedAsObsolete() {
+    cluster.partByteCount = 128;
+    CheckedTable writer = openTable();
+    appendAndClose("a");
+    appendAndClose("a");
+    loop.awaitResult(writer.client.getEngine().writeCheckpoint());
+    loop.advanceTime(Duration.ofDays(30));
+    runCleanup(NO_RETENTION.withFullSweep(true));
+    // A drop makes every file part obsolete.
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    createTable();
+    loop.awaitResult(writer.client.getEngine().writeCheckpoint());
+    String lostKey = model.protection.getCheckpointKeys().get(0);
+    appendAndClose("b");
+    loop.awaitResult(writer.client.getEngine().writeCheckpoint());
+    appendAndClose("c");
+    storage.objects.deleteObjects(List.of(StoredTable.PREFIX + lostKey)).join();
+
+    runCleanup(NO_RETENTION.withFullSweep(true));
+    assertThat(listGarbage()).isEmpty();
+  }
+
+  @Test
+  void searchesTheLogOnlyOnceForStagedFileLists() {
+    cluster.partByteCount = 128;
+    cluster.checkpointObjectCount = 16;
+    appendAndClose("a");
+    deleteRows("a");
+    for (int index = 0; index < 200; index++) {
+      appendAndClose("b");
+    }
+    runCleanup(NO_RETENTION.withFullSweep(true));
+    Set<String> readKeys = new HashSet<>();
+    storage.deliveryPolicy =
+        request -> {
+          readKeys.add(request.key());
+          return Delivery.NORMAL;
+        };
+
+    runCleanup(NO_RETENTION.withFullSweep(true));
+    assertThat(readKeys).filteredOn(key -> key.contains("/log/")).hasSizeBetween(1, 100);
+  }
+
+  @Test
+  void deletesTheOrphansOfALeaseThatADropClosed() {
+    CheckedTable writer = openTable();
+    loop.awaitResult(writer.prepareAppend(createRows("a")));
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    createTable();
+
+    // The drop has not expired, so no full sweep runs.
+    assertThat(runCleanup(CleanupOptions.DEFAULT).orphanCount()).isEqualTo(1);
   }
 
   @Test

@@ -38,7 +38,6 @@ final class FaultInjector {
   private final List<Runnable> repairs = new ArrayList<>();
   private boolean active = true;
   private boolean hasWrongClock;
-  private boolean hasBackdatedObjects;
   private boolean hasDamagedCheckpoint;
 
   FaultInjector(Simulation simulation) {
@@ -66,11 +65,6 @@ final class FaultInjector {
   void stopFaults() {
     active = false;
     List.copyOf(repairs).forEach(Runnable::run);
-  }
-
-  /** Returns whether a late metadata object may look older than the last full sweep. */
-  boolean hasBackdatedObjects() {
-    return hasBackdatedObjects;
   }
 
   boolean hasDamagedCheckpoint() {
@@ -141,7 +135,6 @@ final class FaultInjector {
       simulation.cluster.model.protection.minimumRetention = Duration.ZERO;
 
       simulation.cluster.model.protection.minimumLeaseAgeRatio = 0.5;
-      hasBackdatedObjects = error.toDays() < 0;
     }
     toggleFault(on -> storage.clockOffset = on ? error : Duration.ZERO);
   }

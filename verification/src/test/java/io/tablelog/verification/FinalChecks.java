@@ -50,6 +50,12 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
                     faults.hasDamagedCheckpoint() && problem.contains("checkpoint is damaged")),
         "verify reports problems",
         verification.problems());
+    if (faults.hasDamagedCheckpoint()) {
+      // Only the manifest of the oldest retained checkpoint tells which older parts it still uses,
+      // so retention must be able to pass a lost one.
+      loop.awaitResult(client.getEngine().writeCheckpoint());
+      loop.awaitResult(table.appendRows(BatchId.of("final", 1), ROWS));
+    }
     loop.awaitResult(client.catalog().close());
     client.node().crashNode();
   }
@@ -75,26 +81,9 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     loop.checkInvariant(
         protection.countOpenLeases() == 0, "progress: abandoned leases are still open");
     for (String key : cluster.storage.listKeys(StoredTable.PREFIX)) {
-      // A full sweep needs an intact manifest, and skips metadata that looks weeks old.
-      boolean mayLeak =
-          (faults.hasDamagedCheckpoint() || isBackdated(cluster, key))
-              && key.startsWith("metadata/");
       loop.checkInvariant(
-          mayLeak || !protection.findProtector(key).isEmpty(), "progress: garbage remains", key);
+          !protection.findProtector(key).isEmpty(), "progress: garbage remains", key);
     }
     loop.advanceTime(Duration.ZERO);
-  }
-
-  /** Returns whether the store stamped {@code key} while its clock was over 7 days behind. */
-  private boolean isBackdated(Cluster cluster, String key) {
-    return faults.hasBackdatedObjects()
-        && cluster
-            .storage
-            .objects
-            .headObject(StoredTable.PREFIX + key)
-            .join()
-            .orElseThrow()
-            .lastModified()
-            .isBefore(cluster.loop.getTrueTime().minus(Duration.ofDays(7)));
   }
 }

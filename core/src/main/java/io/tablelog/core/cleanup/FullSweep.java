@@ -3,15 +3,13 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.partitioningBy;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StoredObject;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -26,11 +24,10 @@ import java.util.stream.Stream;
  * files of dropped incarnations.
  */
 final class FullSweep {
-  /** Its modification time is the end of the last full sweep. */
+  /** Written at the end of each full sweep, with the summary of its {@link MetadataSweep}. */
   private static final String MARKER_KEY = "cleanup_sweep";
 
   private static final Duration INTERVAL = Duration.ofDays(7);
-  private static final long SEQUENCES_PER_SEARCH = 1 << 16;
 
   private final CleanupContext context;
   private final CleanupSnapshot snapshot;
@@ -90,12 +87,12 @@ final class FullSweep {
             retained ->
                 (context.options().dryRun() ? completedFuture(start) : start.readLater(store))
                     .thenCompose(resumed -> sweepData(retained, start, resumed, version)))
-        .thenCompose(unused -> sweepMetadata(lastSweepTime.minus(INTERVAL)))
+        .thenCompose(unused -> sweepMetadata())
         .thenCompose(
-            unused ->
+            summary ->
                 context.options().dryRun()
                     ? completedFuture(null)
-                    : store.putObject(MARKER_KEY, new byte[0]));
+                    : store.putObject(MARKER_KEY, summary));
   }
 
   private CompletableFuture<Void> sweepData(
@@ -130,50 +127,17 @@ final class FullSweep {
                 .thenCompose(unused -> recorder.finishLease(leaseId)));
   }
 
-  /**
-   * Staged file lists are permanent, so a metadata object is judged by the log object that closed
-   * its lease. Ignoring the objects that earlier sweeps saw limits how far back the search goes.
-   */
-  private CompletableFuture<Void> sweepMetadata(Instant modifiedAfter) {
-    ListMultimap<Long, ObjectInfo> undecided =
-        Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
-    Function<Long, CompletableFuture<Void>> listLease =
-        leaseId ->
-            context.visitListing(
-                Upload.METADATA_PREFIX + leaseId + "/",
-                objects -> {
-                  objects.stream()
-                      .filter(object -> object.lastModified().isAfter(modifiedAfter))
-                      .forEach(object -> undecided.put(leaseId, object));
-                  return completedFuture(null);
-                });
-    return listClosedLeases(Upload.METADATA_PREFIX)
-        .thenCompose(leaseIds -> visitLeases(leaseIds, listLease))
-        .thenCompose(unused -> MetadataGarbage.loadGarbage(context, snapshot))
-        .thenCompose(garbage -> deleteMetadata(undecided, garbage));
-  }
-
-  private CompletableFuture<Void> deleteMetadata(
-      ListMultimap<Long, ObjectInfo> undecided, MetadataGarbage garbage) {
-    long[] lastSequence = {snapshot.state().getSequence()};
-    Function<LogFile, CompletableFuture<Void>> sweepClosedLeases =
-        file ->
-            CleanupContext.runInOrder(
-                file.body().getClosedLeasesList(),
-                lease ->
-                    deleteMatches(
-                        undecided.removeAll(lease.getId()),
-                        key -> garbage.containsKey(key, lease, file)));
-    return Futures.repeatStep(
-        () -> {
-          long last = lastSequence[0];
-          lastSequence[0] -= SEQUENCES_PER_SEARCH;
-          return undecided.isEmpty() || last < 1
-              ? completedFuture(false)
-              : new GarbageChain(context.engine().getLog())
-                  .visitObjects(lastSequence[0] + 1, last, sweepClosedLeases)
-                  .thenApply(visited -> true);
-        });
+  private CompletableFuture<byte[]> sweepMetadata() {
+    return MetadataGarbage.loadGarbage(context, snapshot)
+        .thenCombine(
+            store.getObject(MARKER_KEY),
+            (garbage, marker) ->
+                new MetadataSweep(
+                    context, garbage, marker.map(StoredObject::bytes).orElse(new byte[0])))
+        .thenCompose(
+            sweep ->
+                listClosedLeases(Upload.METADATA_PREFIX)
+                    .thenCompose(ids -> sweep.sweepLeases(ids, snapshot.state().getSequence())));
   }
 
   /** Returns the ascending ids of the closed leases that have objects under {@code prefix}. */

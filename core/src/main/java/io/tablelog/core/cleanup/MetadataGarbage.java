@@ -44,13 +44,23 @@ record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckp
     if (!ConsumedUploads.containsUpload(lease, upload.get().number())) {
       return true;
     }
-    boolean belongsToCheckpoint =
-        closure.body().getRecordsList().stream()
-            .map(record -> record.getPublishCheckpoint().getCheckpoint().getManifest().getKey())
-            .anyMatch(manifestKey -> Upload.parseKey(manifestKey).equals(upload));
-    return belongsToCheckpoint
+    return belongsToCheckpoint(key, closure)
         && closure.getSequence() < retainedSequence
         && oldestCheckpointKeys.filter(keys -> !keys.contains(key)).isPresent();
+  }
+
+  /** Returns false for a key that is known not to be garbage, whichever object closed its lease. */
+  boolean mayContainKey(String key) {
+    return Upload.parseKey(key).isPresent()
+        && oldestCheckpointKeys.filter(keys -> keys.contains(key)).isEmpty();
+  }
+
+  /** Returns whether {@code closure} published the upload that holds {@code key}. */
+  static boolean belongsToCheckpoint(String key, LogFile closure) {
+    Optional<Upload> upload = Upload.parseKey(key);
+    return closure.body().getRecordsList().stream()
+        .map(record -> record.getPublishCheckpoint().getCheckpoint().getManifest().getKey())
+        .anyMatch(manifestKey -> Upload.parseKey(manifestKey).equals(upload));
   }
 
   private static CompletableFuture<Optional<Set<String>>> listKeys(
