@@ -1,8 +1,10 @@
 package io.tablelog.simulator;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.tablelog.simulator.admin.NodeStatus;
 import io.tablelog.simulator.fault.LatencyProfile;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,20 +38,37 @@ public final class StorageNodeCommand implements Callable<Integer> {
           // The trim option returns the memory of a burst; it needs Linux and JDK 17.0.9 or later.
           "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:TrimNativeHeapInterval=10000",
-          "-XX:+UseSerialGC",
-          "-XX:-ShrinkHeapInSteps",
           "-Xms24m",
-          "-XX:NewSize=16m",
-          "-Xmx1g",
+          "-Xmx2g",
           "-XX:CICompilerCount=2",
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
 
   /**
-   * In a larger cluster a node gets too few requests to repay the optimizing compiler's CPU time.
+   * A node of a small cluster can get hundreds of megabytes a second. The serial collector then
+   * pauses it for half of the time; see journal/ten-times-load.md. This heap grows until
+   * collections take 1% of the time, and shrinks only when the node is idle.
    */
-  private static final int MAX_OPTIMIZED_NODE_COUNT = 24;
+  private static final List<String> SMALL_CLUSTER_JVM_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:ParallelGCThreads=4",
+          "-XX:GCTimeRatio=99",
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:+UseTransparentHugePages");
+
+  /** A node of a large cluster gets too few requests to repay G1's memory or C2's CPU time. */
+  private static final List<String> LARGE_CLUSTER_JVM_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:-ShrinkHeapInSteps",
+          "-XX:NewSize=16m",
+          "-XX:TieredStopAtLevel=1");
+
+  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 24;
+  private static final String FREE_RATIO_OPTION = "MaxHeapFreeRatio";
+  private static final String IDLE_FREE_PERCENT = "70";
 
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final long IDLE_HEAP_BYTES = 40L << 20;
@@ -94,9 +113,10 @@ public final class StorageNodeCommand implements Callable<Integer> {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
-    if (settings.endpoints().size() > MAX_OPTIMIZED_NODE_COUNT) {
-      command.add("-XX:TieredStopAtLevel=1");
-    }
+    command.addAll(
+        settings.endpoints().size() <= MAX_SMALL_CLUSTER_NODE_COUNT
+            ? SMALL_CLUSTER_JVM_OPTIONS
+            : LARGE_CLUSTER_JVM_OPTIONS);
     Collections.addAll(
         command,
         "-cp",
@@ -127,7 +147,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
     }
   }
 
-  /** Runs until interrupted. The serial collector shrinks its heap only in a full collection. */
+  /** Runs until interrupted. */
   private static void releaseMemoryWhenIdle(StorageNode node) throws InterruptedException {
     long previousCount = 0;
     long collectedCount = 0;
@@ -138,11 +158,20 @@ public final class StorageNodeCommand implements Callable<Integer> {
       if (activityCount == previousCount
           && activityCount != collectedCount
           && Runtime.getRuntime().totalMemory() > IDLE_HEAP_BYTES) {
-        System.gc();
+        shrinkHeap();
         collectedCount = activityCount;
       }
       previousCount = activityCount;
     }
+  }
+
+  private static void shrinkHeap() {
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    String busyFreePercent = options.getVMOption(FREE_RATIO_OPTION).getValue();
+    options.setVMOption(FREE_RATIO_OPTION, IDLE_FREE_PERCENT);
+    System.gc();
+    options.setVMOption(FREE_RATIO_OPTION, busyFreePercent);
   }
 
   private StorageNodeSettings createSettings() {

@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -22,6 +24,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
@@ -66,7 +69,14 @@ final class DiskStore implements AutoCloseable {
             .setBlockCache(addResource(new LRUCache(8L << 20)))
             .setFilterPolicy(addResource(new BloomFilter(10)));
     ColumnFamilyOptions headerOptions =
-        createFamilyOptions(tableConfig).setCompressionType(CompressionType.LZ4_COMPRESSION);
+        createFamilyOptions(tableConfig)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            // Bulk deletions write random keys faster than leveled compaction merges them, and
+            // RocksDB then delays every write; see journal/ten-times-load.md.
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(8)
+            .setLevel0SlowdownWritesTrigger(64)
+            .setLevel0StopWritesTrigger(96);
     // Blob files keep compaction from rewriting bodies.
     ColumnFamilyOptions bodyOptions =
         createFamilyOptions(tableConfig)
@@ -80,7 +90,8 @@ final class DiskStore implements AutoCloseable {
             .setCreateMissingColumnFamilies(true)
             .setAllowFAllocate(false)
             .setMaxOpenFiles(512)
-            .setMaxTotalWalSize(8 * MEMTABLE_BYTES)
+            .setMaxBackgroundJobs(4)
+            .setMaxTotalWalSize(16 * MEMTABLE_BYTES)
             .setKeepLogFileNum(2);
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
@@ -122,7 +133,7 @@ final class DiskStore implements AutoCloseable {
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMaxBytesForLevelBase(4 * MEMTABLE_BYTES)
         .setTargetFileSizeBase(2 * MEMTABLE_BYTES)
-        .setMaxWriteBufferNumber(4);
+        .setMaxWriteBufferNumber(8);
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {
@@ -169,6 +180,23 @@ final class DiskStore implements AutoCloseable {
           database.multiGetAsList(List.of(headers, bodies), List.of(keyBytes, keyBytes));
       return decodeEntry(key, values.get(0), values.get(1));
     } catch (RocksDBException | IOException e) {
+      throw wrapFailure(e);
+    }
+  }
+
+  /** Returns the entries of {@code keys} in order, without bodies. */
+  List<Entry> readHeaders(List<Key> keys) {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    try {
+      List<byte[]> stored =
+          database.multiGetAsList(
+              Collections.nCopies(keys.size(), headers), keys.stream().map(Key::getBytes).toList());
+      return IntStream.range(0, keys.size())
+          .mapToObj(index -> decodeEntry(keys.get(index), stored.get(index), null))
+          .toList();
+    } catch (RocksDBException e) {
       throw wrapFailure(e);
     }
   }

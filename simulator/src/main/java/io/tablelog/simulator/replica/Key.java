@@ -19,6 +19,9 @@ public final class Key implements Comparable<Key> {
 
   private final byte[] bytes;
 
+  /** Zero until it is computed. A deletion looks its key up in about ten tables. */
+  private int hash;
+
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
@@ -61,7 +64,10 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bytes);
+    if (hash == 0) {
+      hash = Arrays.hashCode(bytes);
+    }
+    return hash;
   }
 
   @Override

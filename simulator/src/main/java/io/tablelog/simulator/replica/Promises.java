@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ballots that a replica has promised and not yet accepted. Not thread-safe.
@@ -18,7 +19,8 @@ final class Promises {
   /** Covers every evicted promise, for all keys. */
   private Ballot floor = Ballot.ZERO;
 
-  private record Promise(Ballot ballot, long createdNanos) {}
+  /** {@code accepted} is the ballot of the key's entry, and a newer entry removes the promise. */
+  private record Promise(Ballot ballot, Ballot accepted, long createdNanos) {}
 
   /**
    * Returns the lowest ballot that may be accepted for {@code key} in place of {@code proposed}.
@@ -30,10 +32,16 @@ final class Promises {
     return proposed.epoch() == 0 ? promised : Ballot.selectMax(promised, floor);
   }
 
-  void addPromise(Key key, Ballot ballot) {
+  /** Returns the ballot of the entry of {@code key}, or null if the key has no promise. */
+  @Nullable Ballot findAcceptedBallot(Key key) {
+    Promise promise = promisesByAge.get(key);
+    return promise == null ? null : promise.accepted();
+  }
+
+  void addPromise(Key key, Ballot ballot, Ballot accepted) {
     long nowNanos = System.nanoTime();
     promisesByAge.remove(key);
-    promisesByAge.put(key, new Promise(ballot, nowNanos));
+    promisesByAge.put(key, new Promise(ballot, accepted, nowNanos));
     for (Iterator<Promise> oldest = promisesByAge.values().iterator(); oldest.hasNext(); ) {
       Promise promise = oldest.next();
       if (nowNanos - promise.createdNanos() < RETENTION_NANOS) {

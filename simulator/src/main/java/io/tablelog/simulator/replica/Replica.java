@@ -3,12 +3,14 @@ package io.tablelog.simulator.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The Paxos acceptor of every key in a replica group. Thread-safe.
@@ -150,10 +153,7 @@ public final class Replica implements AutoCloseable {
 
   private CompletableFuture<Reply> prepareKeys(Request.Prepare prepare) {
     List<CompletableFuture<Void>> writes = new ArrayList<>();
-    List<Prefetch> prefetches =
-        prepare.keys().stream()
-            .map(key -> prefetchEntry(key, prepare.includesBody(), writes))
-            .toList();
+    List<Prefetch> prefetches = prefetchEntries(prepare.keys(), prepare.includesBody(), writes);
     return replyAfterWrites(writes, promiseKeys(prepare, prefetches, writes));
   }
 
@@ -168,7 +168,7 @@ public final class Replica implements AutoCloseable {
       Entry accepted = validatePrefetch(prefetch, prepare.includesBody(), writes);
       Ballot minimum = Ballot.selectMax(getMinimumBallot(accepted, ballot), epochFloor);
       if (ballot.isAfter(minimum)) {
-        promises.addPromise(accepted.key(), ballot);
+        promises.addPromise(accepted.key(), ballot, accepted.ballot());
       }
       highestPromise = Ballot.selectMax(highestPromise, minimum);
       entries.add(accepted);
@@ -181,8 +181,9 @@ public final class Replica implements AutoCloseable {
       throw new UnavailableException("The replica's write queue is full");
     }
     List<CompletableFuture<Void>> writes = new ArrayList<>();
+    List<Key> keys = Lists.transform(accept.entries(), Entry::key);
     List<Prefetch> prefetches =
-        accept.entries().stream().map(entry -> prefetchEntry(entry.key(), false, writes)).toList();
+        findPromisedEntries(keys).orElseGet(() -> prefetchEntries(keys, false, writes));
     return replyAfterWrites(writes, voteOnEntries(accept, prefetches, writes));
   }
 
@@ -210,10 +211,35 @@ public final class Replica implements AutoCloseable {
     return Reply.createComplete(epoch, refusals);
   }
 
-  private Prefetch prefetchEntry(
-      Key key, boolean includesBody, List<CompletableFuture<Void>> writes) {
-    int writeCount = writeCounts.get(getStripe(key));
-    return new Prefetch(readLatestEntry(key, includesBody, writes), writeCount);
+  /**
+   * Returns entries that hold only their ballots if all {@code keys} have promises, which spares
+   * the accept phase its disk reads. The prepare phase has waited for their durability.
+   */
+  private synchronized Optional<List<Prefetch>> findPromisedEntries(List<Key> keys) {
+    List<Prefetch> prefetches = new ArrayList<>();
+    for (Key key : keys) {
+      Ballot accepted = promises.findAcceptedBallot(key);
+      if (accepted == null) {
+        return Optional.empty();
+      }
+      prefetches.add(
+          new Prefetch(Entry.createEmpty(key, accepted), writeCounts.get(getStripe(key))));
+    }
+    return Optional.of(prefetches);
+  }
+
+  private List<Prefetch> prefetchEntries(
+      List<Key> keys, boolean includesBody, List<CompletableFuture<Void>> writes) {
+    int[] counts = keys.stream().mapToInt(key -> writeCounts.get(getStripe(key))).toArray();
+    boolean readsBatch =
+        !includesBody && keys.stream().allMatch(key -> writer.findPendingEntry(key) == null);
+    List<Entry> entries =
+        readsBatch
+            ? disk.readHeaders(keys)
+            : keys.stream().map(key -> readLatestEntry(key, includesBody, writes)).toList();
+    return IntStream.range(0, keys.size())
+        .mapToObj(index -> new Prefetch(entries.get(index), counts[index]))
+        .toList();
   }
 
   /** Returns the prefetched entry, or reads it again if its stripe has been written since. */

@@ -33,6 +33,9 @@ public record Topology(int nodeCount) {
   }
 
   public int getGroupIndex(Key key) {
+    if (getGroupCount() == 1) {
+      return 0;
+    }
     return Math.floorMod(
         Hashing.murmur3_32_fixed().hashBytes(key.getBytes()).asInt(), getGroupCount());
   }
