@@ -1,6 +1,5 @@
 package io.tablelog.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,9 +13,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +23,8 @@ final class PendingCommit {
   private final TableSession session;
   private final HeldLease lease;
   private final Upload upload;
-  private final Map<String, DataFile> added = new LinkedHashMap<>();
-  private final Map<String, DataFile> removed = new LinkedHashMap<>();
+  private final FilesByPath added = new FilesByPath();
+  private final FilesByPath removed = new FilesByPath();
   private String operation;
   private @Nullable CompletableFuture<Void> release;
 
@@ -63,25 +60,27 @@ final class PendingCommit {
   }
 
   synchronized void addFiles(Collection<DataFile> files) {
-    putFiles(added, files);
+    checkModifiable();
+    added.addFiles(files);
   }
 
   synchronized void removeFiles(Collection<DataFile> files) {
-    putFiles(removed, files);
+    checkModifiable();
+    removed.addFiles(files);
   }
 
   synchronized void cancelAdditions(Collection<DataFile> files) {
     checkModifiable();
-    files.forEach(file -> added.remove(file.getPath()));
+    added.removeFiles(files);
   }
 
   synchronized void cancelRemovals(Collection<DataFile> files) {
     checkModifiable();
-    files.forEach(file -> removed.remove(file.getPath()));
+    removed.removeFiles(files);
   }
 
   synchronized List<DataFile> getRemovedFiles() {
-    return List.copyOf(removed.values());
+    return removed.listFiles();
   }
 
   /** Stages a large list under a new upload, so that a refused attempt leaves only orphans. */
@@ -146,7 +145,7 @@ final class PendingCommit {
     CommitRequest.Builder request = template.get();
     String label = operation;
     CompletableFuture<CommitRequest> staged =
-        stageFiles(List.copyOf(added.values()))
+        stageFiles(added.listFiles())
             .thenCombine(
                 stageFiles(getRemovedFiles()),
                 (addedSet, removedSet) -> {
@@ -185,18 +184,6 @@ final class PendingCommit {
   private synchronized void forgetRequest(SentRequest attempt) {
     if (attempt.equals(sent)) {
       sent = null;
-    }
-  }
-
-  private void putFiles(Map<String, DataFile> filesByPath, Collection<DataFile> files) {
-    checkModifiable();
-    for (DataFile file : files) {
-      String path = file.getPath();
-      DataFile previous = filesByPath.putIfAbsent(path, file);
-      checkArgument(
-          previous == null || previous.equals(file),
-          "File %s is listed twice with different metadata",
-          path);
     }
   }
 }
