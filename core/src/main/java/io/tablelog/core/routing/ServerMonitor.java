@@ -83,6 +83,10 @@ final class ServerMonitor {
     return suspected && scheduler.getNanoTime() - stalledUntilNanos < 0;
   }
 
+  void extendRecovery() {
+    recoveringUntilNanos = scheduler.getNanoTime() + RECOVERY_PERIOD.toNanos();
+  }
+
   void demoteServer() {
     demotedUntilNanos = scheduler.getNanoTime() + DEMOTION_PERIOD.toNanos();
   }
@@ -174,7 +178,7 @@ final class ServerMonitor {
           pingNanos += (sample - pingNanos) / 4;
         }
         if (suspected) {
-          recoveringUntilNanos = scheduler.getNanoTime() + RECOVERY_PERIOD.toNanos();
+          extendRecovery();
         }
         suspected = false;
         recordAnswer();

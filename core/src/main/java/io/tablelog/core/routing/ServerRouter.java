@@ -129,14 +129,19 @@ public final class ServerRouter {
       TableRoute route = routes.getUnchecked(table);
       List<ServerMonitor> order = route.getOrderFrom(readRank);
       ServerMonitor preferred = order.get(0);
-      if (preferred.isRecovering() && order.size() > 1) {
-        // Copies of reads load the table there, while a warm server still answers.
-        route.sendWarmingRead(
-            () -> call.apply(preferred.getConnection()).thenApply(response -> response));
+      boolean isWarming = preferred.isRecovering() && order.size() > 1;
+      if (isWarming) {
         order = Stream.concat(order.stream().skip(1), Stream.of(preferred)).toList();
       }
-      return new RoutedCall<>(scheduler, order, directService, new ReadOperation<>(call))
-          .startCall(route.getStallTimeout());
+      CompletableFuture<R> response =
+          new RoutedCall<>(scheduler, order, directService, new ReadOperation<>(call))
+              .startCall(route.getStallTimeout());
+      if (isWarming) {
+        route
+            .getWarmingReads()
+            .sendCopy(scheduler, preferred, response, () -> call.apply(preferred.getConnection()));
+      }
+      return response;
     }
   }
 

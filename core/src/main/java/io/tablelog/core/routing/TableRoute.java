@@ -1,13 +1,9 @@
 package io.tablelog.core.routing;
 
-import io.tablelog.core.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /** What one client knows about the servers of one table. Thread-safe. */
 final class TableRoute {
@@ -16,7 +12,7 @@ final class TableRoute {
 
   private final List<ServerMonitor> ranks;
   private volatile List<ServerMonitor> commitOrder;
-  private final AtomicBoolean warming = new AtomicBoolean();
+  private final WarmingReads warmingReads = new WarmingReads();
   private final AtomicLong averageLatencyNanos = new AtomicLong();
 
   TableRoute(List<ServerMonitor> ranks) {
@@ -34,12 +30,8 @@ final class TableRoute {
     return moveToFront(ranks.get(rank));
   }
 
-  /** Sends a read whose answer is ignored, unless the previous one is still pending. */
-  void sendWarmingRead(Supplier<CompletableFuture<Object>> read) {
-    if (warming.compareAndSet(false, true)) {
-      var unused =
-          Futures.callOperation(read).whenComplete((response, failure) -> warming.set(false));
-    }
+  WarmingReads getWarmingReads() {
+    return warmingReads;
   }
 
   void setCommitter(ServerMonitor committer) {

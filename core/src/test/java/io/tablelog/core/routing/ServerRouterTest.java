@@ -207,6 +207,25 @@ class ServerRouterTest {
   }
 
   @Test
+  void keepsReadsOffARestartedServerWhileItIsMuchSlower() {
+    TableService reader =
+        Stream.generate(router::createService)
+            .filter(candidate -> readWithin(candidate, 65) == 0)
+            .findFirst()
+            .orElseThrow();
+    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(readWithin(reader, 1000)).isEqualTo(1);
+    servers.get(0).failureCode = null;
+    servers.get(0).latency = Duration.ofSeconds(20);
+    for (int second = 0; second < 15; second++) {
+      assertThat(readWithin(reader, 1000)).isEqualTo(1);
+    }
+    servers.get(0).latency = Duration.ofMillis(60);
+    scheduler.runFor(Duration.ofSeconds(25));
+    assertThat(readWithin(reader, 65)).isEqualTo(0);
+  }
+
+  @Test
   void waitsForAReservationBeyondTheRequestTimeout() {
     servers.get(0).responder =
         request -> CommitResponse.newBuilder().setRetryAfterMs(60_000).build();

@@ -1,0 +1,50 @@
+package io.tablelog.core.routing;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Copies of one table's reads, which load it on a recovering server while a warm server still
+ * answers. The recovery lasts as long as the copies are much slower. Thread-safe.
+ */
+final class WarmingReads {
+  /** Enough that the copies include the rare reads that need the whole index. */
+  private static final int MAX_PENDING_COUNT = 8;
+
+  private static final Duration MAX_LAG = Duration.ofSeconds(1);
+  private static final int MAX_EXTENSION_COUNT = 60;
+
+  private final Semaphore permits = new Semaphore(MAX_PENDING_COUNT);
+
+  /** Sends a copy of {@code original}, whose answer is ignored, unless too many are pending. */
+  <R> void sendCopy(
+      Scheduler scheduler,
+      ServerMonitor server,
+      CompletableFuture<R> original,
+      Supplier<CompletableFuture<R>> send) {
+    if (permits.tryAcquire()) {
+      CompletableFuture<R> copy =
+          Futures.callOperation(send).whenComplete((response, failure) -> permits.release());
+      var unused = original.thenRun(() -> watchCopy(scheduler, server, copy, 0));
+    }
+  }
+
+  private static void watchCopy(
+      Scheduler scheduler, ServerMonitor server, CompletableFuture<?> copy, int extensionCount) {
+    if (copy.isDone() || extensionCount == MAX_EXTENSION_COUNT) {
+      return;
+    }
+    scheduler.scheduleTask(
+        MAX_LAG,
+        () -> {
+          if (!copy.isDone()) {
+            server.extendRecovery();
+            watchCopy(scheduler, server, copy, extensionCount + 1);
+          }
+        });
+  }
+}
