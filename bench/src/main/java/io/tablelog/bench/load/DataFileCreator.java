@@ -7,6 +7,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -20,6 +21,10 @@ final class DataFileCreator {
   private record Request(List<String> keys, CompletableFuture<Void> created) {}
 
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+
+  /** Without a limit, an outage would leave a hundred retrying calls for each of its seconds. */
+  private final Semaphore callPermits = new Semaphore(4);
+
   private final Consumer<List<String>> createObjects;
   private final Executor executor;
 
@@ -41,6 +46,7 @@ final class DataFileCreator {
   private void dispatchRequests() {
     try {
       while (true) {
+        callPermits.acquire();
         List<Request> combined = new ArrayList<>();
         List<String> keys = new ArrayList<>();
         for (Request next = requests.take();
@@ -49,7 +55,11 @@ final class DataFileCreator {
           combined.add(next);
           keys.addAll(next.keys());
         }
-        executor.execute(() -> createCombined(keys, combined));
+        executor.execute(
+            () -> {
+              createCombined(keys, combined);
+              callPermits.release();
+            });
         Thread.sleep(CALL_INTERVAL_MS);
       }
     } catch (InterruptedException stopped) {

@@ -10,6 +10,12 @@ import java.util.List;
 final class NodeCommands {
   private static final String MAIN_CLASS = "io.tablelog.cli.Main";
 
+  /** The launcher's options for {@code server}. Only a JVM for Linux knows this one. */
+  private static final List<String> SERVER_JVM_OPTIONS =
+      "Linux".equals(System.getProperty("os.name"))
+          ? List.of("-XX:+UseTransparentHugePages")
+          : List.of();
+
   private NodeCommands() {}
 
   static List<String> buildCommand(ClusterLayout layout, NodeProcess process) {
@@ -37,6 +43,8 @@ final class NodeCommands {
                 "--http-port=" + node.httpPort(),
                 "--members=" + String.join(",", layout.listEndpoints(NodeRole.SERVER))));
     arguments.addAll(settings.serverArguments());
-    return Processes.buildJavaCommand(settings.serverJvmOptions(), MAIN_CLASS, arguments);
+    List<String> jvmOptions = new ArrayList<>(SERVER_JVM_OPTIONS);
+    jvmOptions.addAll(settings.serverJvmOptions());
+    return Processes.buildJavaCommand(jvmOptions, MAIN_CLASS, arguments);
   }
 }
