@@ -398,6 +398,24 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
+  void completesAFullSweepWhoseVersionAnotherPassExpires() {
+    DataFile file = appendAndClose("a");
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION.withFullSweep(true));
+    pauseAtRequest(
+        cleaner.node(), request -> request.key().endsWith("cleanup_sweep"), Delivery.NORMAL);
+    appendAndClose("b");
+    runCleanup(NO_RETENTION);
+    // The cleaner's engine learns the new retention while the pass waits for its response.
+    CompletableFuture<?> head = cleaner.getEngine().confirmHead();
+    cleaner.node().resumeNode();
+    loop.awaitResult(head);
+    loop.awaitResult(pass);
+
+    assertThat(hasObject(file)).isTrue();
+  }
+
+  @Test
   void stopsAtAnUnreadableFileList() {
     cluster.partByteCount = 128;
     appendAndClose("a");

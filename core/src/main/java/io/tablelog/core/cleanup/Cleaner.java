@@ -111,8 +111,7 @@ public final class Cleaner {
   private CompletableFuture<CleanupSnapshot> commitRetention(Retention decision) {
     return context
         .commitRecord(LogRecord.newBuilder().setRetain(decision))
-        .thenCompose(accepted -> engine.confirmHead())
-        .thenApply(head -> new CleanupSnapshot(head, head.getHeader().getRetention(), List.of()));
+        .thenCompose(accepted -> CleanupSnapshot.readHead(engine));
   }
 
   /** The two sweeps keep separate progress, so slow listings do not delay the deletion of files. */

@@ -12,6 +12,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectInfo;
@@ -67,19 +68,7 @@ record CleanupContext(
   /** Passes the objects under {@code prefix} to {@code visitor}, one page at a time. */
   CompletableFuture<Void> visitListing(
       String prefix, Function<List<ObjectInfo>, CompletableFuture<Void>> visitor) {
-    String[] startAfter = {""};
-    return Futures.repeatStep(
-        () ->
-            engine
-                .getStore()
-                .listObjects(prefix, startAfter[0])
-                .thenCompose(
-                    page -> {
-                      if (page.truncated()) {
-                        startAfter[0] = page.objects().get(page.objects().size() - 1).key();
-                      }
-                      return visitor.apply(page.objects()).thenApply(unused -> page.truncated());
-                    }));
+    return Listings.visitRangeAsync(engine.getStore(), prefix, "", null, visitor);
   }
 
   /** Applies {@code operation} to the {@code inputs} in order, one at a time. */

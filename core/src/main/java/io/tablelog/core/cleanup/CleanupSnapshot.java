@@ -1,11 +1,13 @@
 package io.tablelog.core.cleanup;
 
+import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Retention;
 import io.tablelog.core.state.TableState;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The committed decisions on which deletions rest. They are irreversible, so a snapshot of any age
@@ -15,6 +17,12 @@ import java.util.List;
  * @param assumedClosedLeases in a dry run, the open leases that would be closed; otherwise empty
  */
 record CleanupSnapshot(TableState state, Retention retention, List<Lease> assumedClosedLeases) {
+  static CompletableFuture<CleanupSnapshot> readHead(TableEngine engine) {
+    return engine
+        .confirmHead()
+        .thenApply(head -> new CleanupSnapshot(head, head.getHeader().getRetention(), List.of()));
+  }
+
   CleanupProgress getProgress() {
     return state.getHeader().getCleanupProgress();
   }

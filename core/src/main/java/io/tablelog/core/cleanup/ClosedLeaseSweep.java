@@ -184,7 +184,10 @@ final class ClosedLeaseSweep {
         .visitObjects(
             firstSequence,
             deletedThrough.getSequence(),
-            file -> removed.addRemovals(file, 0, deletedThrough.getVersion()))
+            file -> {
+              removed.addRemovals(file, 0, deletedThrough.getVersion());
+              return removed.loadRemovals();
+            })
         .thenCompose(unused -> removed.deleteFiles());
   }
 

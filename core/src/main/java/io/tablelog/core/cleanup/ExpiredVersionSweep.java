@@ -2,6 +2,7 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.LogRecord;
@@ -9,26 +10,39 @@ import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.Retention;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Deletes the files and checkpoint parts that only expired versions use, in steps whose progress
- * the log records.
+ * the log records. Steps overlap, because each is a sequence of about ten round trips.
  */
 final class ExpiredVersionSweep {
   private static final int FILES_PER_STEP = 100_000;
   private static final int CHECKPOINTS_PER_STEP = 1000;
+  private static final int MAX_CONCURRENT_STEP_COUNT = 8;
+
+  /** The paths of a step take about 20 MB, so all steps take under a third of the cache size. */
+  private static final long CACHE_BYTES_PER_STEP = 64 << 20;
+
+  /** The garbage of consecutive log objects. */
+  private record Step(RemovedFiles removedFiles, List<PublishCheckpoint> publications) {}
 
   private final CleanupContext context;
   private final CleanupSnapshot snapshot;
   private final FullSweep fullSweep;
   private final Retention start;
-  private final RemovedFiles removedFiles;
-  private final List<PublishCheckpoint> publications = new ArrayList<>();
+  private final long maxStepCount;
+  private final Queue<CompletableFuture<Void>> runningSteps = new ArrayDeque<>();
+  private Step nextStep;
+
+  /** Completes when the garbage of every started step is deleted. */
+  private CompletableFuture<Void> deletion = completedFuture(null);
 
   /** The version of the last expired drop so far, or 0. */
   private long dropVersion;
@@ -40,17 +54,31 @@ final class ExpiredVersionSweep {
     this.snapshot = snapshot;
     this.fullSweep = fullSweep;
     this.start = snapshot.getProgress().getDeletedThrough();
-    this.removedFiles = new RemovedFiles(context, snapshot, snapshot::isUnderClosedLease);
+    long cacheByteCount = context.engine().getParts().getCache().getMaxByteCount();
+    this.maxStepCount =
+        Longs.constrainToRange(cacheByteCount / CACHE_BYTES_PER_STEP, 1, MAX_CONCURRENT_STEP_COUNT);
+    this.nextStep = createStep();
   }
 
+  /** The future completes after all steps have ended, even if it fails. */
   CompletableFuture<Void> sweepVersions() {
     Retention end = snapshot.retention();
     if (end.getVersion() <= start.getVersion()) {
       return completedFuture(null);
     }
-    return new GarbageChain(context.engine().getLog())
-        .visitObjects(start.getSequence(), end.getSequence(), this::visitObject)
-        .thenCompose(unused -> hasVisitedObject ? finishStep(end) : completedFuture(null));
+    CompletableFuture<Void> visit =
+        new GarbageChain(context.engine().getLog())
+            .visitObjects(start.getSequence(), end.getSequence(), this::visitObject)
+            .thenCompose(unused -> hasVisitedObject ? startStep(end) : completedFuture(null));
+    return visit
+        .exceptionally(failure -> null)
+        .thenCompose(unused -> Futures.collectResults(List.copyOf(runningSteps)))
+        .thenCompose(unused -> visit);
+  }
+
+  private Step createStep() {
+    return new Step(
+        new RemovedFiles(context, snapshot, snapshot::isUnderClosedLease), new ArrayList<>());
   }
 
   private CompletableFuture<Void> visitObject(LogFile file) {
@@ -65,47 +93,58 @@ final class ExpiredVersionSweep {
         dropVersion = version;
       }
       if (record.hasPublishCheckpoint() && !isLast) {
-        publications.add(record.getPublishCheckpoint());
+        nextStep.publications().add(record.getPublishCheckpoint());
       }
     }
-    return removedFiles
-        .addRemovals(file, start.getVersion(), end.getVersion())
-        .thenCompose(
-            unused -> {
-              boolean isFull =
-                  removedFiles.countFiles() >= FILES_PER_STEP
-                      || publications.size() >= CHECKPOINTS_PER_STEP;
-              return isFull && !isLast
-                  ? finishStep(
-                      Retention.newBuilder()
-                          .setVersion(file.body().getVersion())
-                          .setSequence(file.getSequence())
-                          .build())
-                  : completedFuture(null);
-            });
+    nextStep.removedFiles().addRemovals(file, start.getVersion(), end.getVersion());
+    boolean isFull =
+        nextStep.removedFiles().getFileCount() >= FILES_PER_STEP
+            || nextStep.publications().size() >= CHECKPOINTS_PER_STEP;
+    return isFull && !isLast
+        ? startStep(
+            Retention.newBuilder()
+                .setVersion(file.body().getVersion())
+                .setSequence(file.getSequence())
+                .build())
+        : completedFuture(null);
   }
 
-  private CompletableFuture<Void> finishStep(Retention through) {
-    LogRecord.Builder progress =
-        LogRecord.newBuilder()
-            .setRecordCleanup(CleanupProgress.newBuilder().setDeletedThrough(through));
-    return removedFiles
-        .deleteFiles()
-        .thenCompose(unused -> deleteObsoleteParts())
-        // A drop does not list the files that it removes.
-        .thenCompose(
-            unused -> dropVersion > 0 ? fullSweep.sweepThrough(dropVersion) : completedFuture(null))
-        .thenCompose(unused -> context.commitRecord(progress))
-        .thenRun(publications::clear);
-  }
-
-  /** Deletes manifests last, because a resumed pass needs them to find the other parts. */
-  private CompletableFuture<Void> deleteObsoleteParts() {
+  /**
+   * Starts {@code nextStep}, and returns a future that completes when another step may start.
+   * Manifests are deleted after the parts of this and all earlier steps, because a resumed pass
+   * needs them to find those parts.
+   */
+  private CompletableFuture<Void> startStep(Retention through) {
+    Step step = nextStep;
+    nextStep = createStep();
     List<String> manifestKeys =
-        publications.stream()
+        step.publications().stream()
             .filter(PublishCheckpoint::hasPrevious)
             .map(publication -> publication.getPrevious().getManifest().getKey())
             .toList();
+    // A drop does not list the files that it removes.
+    long sweepVersion = dropVersion;
+    deletion =
+        step.removedFiles()
+            .deleteFiles()
+            .thenCompose(unused -> deleteObsoleteParts(step.publications(), manifestKeys))
+            .runAfterBoth(deletion, () -> {})
+            .thenCompose(unused -> deleteParts(manifestKeys))
+            .thenCompose(
+                unused ->
+                    sweepVersion > 0
+                        ? fullSweep.sweepThrough(sweepVersion)
+                        : completedFuture(null));
+    LogRecord.Builder progress =
+        LogRecord.newBuilder()
+            .setRecordCleanup(CleanupProgress.newBuilder().setDeletedThrough(through));
+    runningSteps.add(
+        deletion.thenCompose(unused -> context.commitRecord(progress)).thenAccept(accepted -> {}));
+    return runningSteps.size() < maxStepCount ? completedFuture(null) : runningSteps.remove();
+  }
+
+  private CompletableFuture<Void> deleteObsoleteParts(
+      List<PublishCheckpoint> publications, List<String> manifestKeys) {
     return Futures.mapConcurrently(publications, CleanupContext.CONCURRENCY, this::readObsoleteKeys)
         .thenCompose(
             keyLists ->
@@ -113,8 +152,7 @@ final class ExpiredVersionSweep {
                     keyLists.stream()
                         .flatMap(List::stream)
                         .filter(key -> !manifestKeys.contains(key))
-                        .toList()))
-        .thenCompose(unused -> deleteParts(manifestKeys));
+                        .toList()));
   }
 
   /** An absent manifest was processed by an earlier pass. Skipping one can only delete less. */

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
 import io.tablelog.core.log.LogFile;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +20,14 @@ import java.util.function.Predicate;
 final class RemovedFiles {
   private record Removal(long version, long byteCount) {}
 
+  private record RemovedSet(long version, FileSet files) {}
+
   private final CleanupContext context;
   private final Predicate<String> isEligible;
   private final Map<String, Removal> removalsByPath = new LinkedHashMap<>();
+  private final List<RemovedSet> unloadedSets = new ArrayList<>();
   private final SortedSet<Long> restoreSequences;
+  private long fileCount;
 
   /** The caller adds every chain object from its first up to the snapshot's cleanup progress. */
   RemovedFiles(CleanupContext context, CleanupSnapshot snapshot, Predicate<String> isEligible) {
@@ -30,37 +36,49 @@ final class RemovedFiles {
     this.restoreSequences = new TreeSet<>(snapshot.state().getHeader().getRestoreSequencesList());
   }
 
-  int countFiles() {
-    return removalsByPath.size();
+  /** Returns the number of added removals, eligible or not. */
+  long getFileCount() {
+    return fileCount;
   }
 
-  /** Adds the removals of {@code file}'s entries in (afterVersion, throughVersion]. */
-  CompletableFuture<Void> addRemovals(LogFile file, long afterVersion, long throughVersion) {
+  /** Adds the removals of {@code file}'s entries in (afterVersion, throughVersion], without I/O. */
+  void addRemovals(LogFile file, long afterVersion, long throughVersion) {
     if (!listRestores(file).isEmpty()) {
       restoreSequences.add(file.getSequence());
     }
-    return CleanupContext.runInOrder(
-        file.getEntries().stream()
-            .filter(entry -> entry.getVersion() > afterVersion)
-            .filter(entry -> entry.getVersion() <= throughVersion)
-            .toList(),
-        entry ->
-            context.visitFiles(
-                entry.getData().getRemoved(),
-                removed -> {
-                  String path = removed.getPath();
-                  if (isEligible.test(path)) {
-                    removalsByPath.put(
-                        path, new Removal(entry.getVersion(), removed.getByteCount()));
-                  }
-                }));
+    for (Entry entry : file.getEntries()) {
+      FileSet removed = entry.getData().getRemoved();
+      long version = entry.getVersion();
+      if (version > afterVersion && version <= throughVersion && removed.getFileCount() > 0) {
+        unloadedSets.add(new RemovedSet(version, removed));
+        fileCount += removed.getFileCount();
+      }
+    }
   }
 
-  /** Deletes the files collected since the last call. */
+  /** Reads the added removals, and keeps only the eligible paths in memory. */
+  CompletableFuture<Void> loadRemovals() {
+    return CleanupContext.runInOrder(unloadedSets, this::loadSet).thenRun(unloadedSets::clear);
+  }
+
+  /** Deletes the files of all added removals. */
   CompletableFuture<Void> deleteFiles() {
-    if (removalsByPath.isEmpty()) {
-      return completedFuture(null);
-    }
+    return loadRemovals()
+        .thenCompose(unused -> removalsByPath.isEmpty() ? completedFuture(null) : deleteLoaded());
+  }
+
+  private CompletableFuture<Void> loadSet(RemovedSet set) {
+    return context.visitFiles(
+        set.files(),
+        removed -> {
+          String path = removed.getPath();
+          if (isEligible.test(path)) {
+            removalsByPath.put(path, new Removal(set.version(), removed.getByteCount()));
+          }
+        });
+  }
+
+  private CompletableFuture<Void> deleteLoaded() {
     return CleanupContext.runInOrder(List.copyOf(restoreSequences), this::excludeRestoredFiles)
         .thenCompose(
             unused ->

@@ -11,6 +11,7 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ final class RetainedFiles {
   private static final double FALSE_POSITIVE_RATE = 1e-5;
   private static final long MIN_FILTER_CAPACITY = 10_000;
   private static final int PAGE_BYTE_COUNT = 8 << 20;
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final CleanupContext context;
   private final long filterCapacity;
@@ -36,8 +38,31 @@ final class RetainedFiles {
     this.salt = context.scheduler().nextRandomLong();
   }
 
-  /** Loads the live files and all that retained entries removed. Fails if any is unreadable. */
+  /**
+   * Loads the live files and all that retained entries removed. Fails if any is unreadable. If a
+   * concurrent pass expires a version meanwhile, the result is that of a later head.
+   */
   static CompletableFuture<RetainedFiles> loadRetainedFiles(
+      CleanupContext context, CleanupSnapshot snapshot) {
+    return loadWithRetries(context, snapshot, 1);
+  }
+
+  private static CompletableFuture<RetainedFiles> loadWithRetries(
+      CleanupContext context, CleanupSnapshot snapshot, int attemptCount) {
+    return Futures.recoverFailure(
+        Futures.callOperation(() -> loadSnapshot(context, snapshot)),
+        ServiceException.class,
+        failure -> {
+          if (failure.getCode() != ServiceException.Code.VERSION_UNAVAILABLE
+              || attemptCount == MAX_ATTEMPT_COUNT) {
+            throw failure;
+          }
+          return CleanupSnapshot.readHead(context.engine())
+              .thenCompose(head -> loadWithRetries(context, head, attemptCount + 1));
+        });
+  }
+
+  private static CompletableFuture<RetainedFiles> loadSnapshot(
       CleanupContext context, CleanupSnapshot snapshot) {
     RetainedFiles files = new RetainedFiles(context, snapshot.state().getHeader().getFileCount());
     return context

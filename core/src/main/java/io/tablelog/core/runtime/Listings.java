@@ -6,6 +6,7 @@ import io.tablelog.storage.ObjectStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lists key ranges, so that several listings can share one prefix. */
@@ -22,12 +23,30 @@ public final class Listings {
       String afterKey,
       @Nullable String throughKey,
       Consumer<List<ObjectInfo>> visitor) {
+    return visitRangeAsync(
+        store,
+        prefix,
+        afterKey,
+        throughKey,
+        objects -> {
+          visitor.accept(objects);
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  /** Like {@link #visitRange}, but each page waits for the visitor's future of the previous one. */
+  public static CompletableFuture<Void> visitRangeAsync(
+      ObjectStore store,
+      String prefix,
+      String afterKey,
+      @Nullable String throughKey,
+      Function<List<ObjectInfo>, CompletableFuture<Void>> visitor) {
     String[] startAfter = {afterKey};
     return Futures.repeatStep(
         () ->
             store
                 .listObjects(prefix, startAfter[0])
-                .thenApply(
+                .thenCompose(
                     page -> {
                       List<ObjectInfo> inRange =
                           page.objects().stream()
@@ -37,13 +56,12 @@ public final class Listings {
                                           || ObjectKeys.ORDER.compare(object.key(), throughKey)
                                               <= 0)
                               .toList();
-                      visitor.accept(inRange);
                       boolean continues =
                           page.truncated() && inRange.size() == page.objects().size();
                       if (continues) {
                         startAfter[0] = inRange.get(inRange.size() - 1).key();
                       }
-                      return continues;
+                      return visitor.apply(inRange).thenApply(unused -> continues);
                     }));
   }
 }

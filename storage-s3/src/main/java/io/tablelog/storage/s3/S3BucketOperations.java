@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.w3c.dom.Element;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -42,9 +43,10 @@ final class S3BucketOperations {
     }
     while (true) {
       Element result = fetchListResult(request);
+      UnaryOperator<String> keyDecoder = createKeyDecoder(result);
       List<ObjectInfo> objects = new ArrayList<>();
       for (Element contents : findChildren(result, "Contents")) {
-        String key = decodeKey(result, getChildText(contents, "Key"));
+        String key = keyDecoder.apply(getChildText(contents, "Key"));
         // Other tools mark directories with empty objects, whose keys are not valid here.
         if (!key.isEmpty() && !key.endsWith("/")) {
           objects.add(
@@ -68,8 +70,9 @@ final class S3BucketOperations {
     Element result;
     do {
       result = fetchListResult(request);
+      UnaryOperator<String> keyDecoder = createKeyDecoder(result);
       for (Element commonPrefix : findChildren(result, "CommonPrefixes")) {
-        String child = decodeKey(result, getChildText(commonPrefix, "Prefix"));
+        String child = keyDecoder.apply(getChildText(commonPrefix, "Prefix"));
         names.add(child.substring(directory.length(), child.length() - 1));
       }
     } while (advanceRequest(request, result));
@@ -81,7 +84,11 @@ final class S3BucketOperations {
   void deleteObjects(List<String> bucketKeys) {
     byte[] body =
         XmlDocuments.writeItems(
-            "Delete", "Object", bucketKeys.stream().map(key -> Map.of("Key", key)).toList());
+            "Delete",
+            "Object",
+            bucketKeys.stream().map(key -> Map.of("Key", key)).toList(),
+            // A quiet response lists only the failures.
+            Map.of("Quiet", "true"));
     S3Request request =
         new S3Request(SdkHttpMethod.POST, "", body)
             .addParameter("delete", "")
@@ -123,9 +130,10 @@ final class S3BucketOperations {
     return truncated;
   }
 
-  private String decodeKey(Element result, String text) {
+  private UnaryOperator<String> createKeyDecoder(Element result) {
     boolean encoded = !findChildren(result, "EncodingType").isEmpty();
-    return (encoded ? URLDecoder.decode(text, StandardCharsets.UTF_8) : text)
-        .substring(rootPrefix.length());
+    return text ->
+        (encoded ? URLDecoder.decode(text, StandardCharsets.UTF_8) : text)
+            .substring(rootPrefix.length());
   }
 }

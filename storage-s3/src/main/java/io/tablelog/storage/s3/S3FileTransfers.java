@@ -114,7 +114,7 @@ final class S3FileTransfers {
         new S3Request(
                 SdkHttpMethod.POST,
                 key,
-                XmlDocuments.writeItems("CompleteMultipartUpload", "Part", parts))
+                XmlDocuments.writeItems("CompleteMultipartUpload", "Part", parts, Map.of()))
             .addParameter("uploadId", uploadId);
     retryOperation(
         () -> {

@@ -25,6 +25,7 @@ public final class S3ObjectStore implements ObjectStore {
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int MAX_BULK_OPERATION_COUNT = 32;
   private static final int MAX_LISTING_COUNT = 256;
+  private static final int MAX_DELETION_COUNT = 64;
 
   private final String bucket;
   private final String rootPrefix;
@@ -42,6 +43,9 @@ public final class S3ObjectStore implements ObjectStore {
   private final BlockingExecutor listingExecutor =
       new BlockingExecutor("tablelog-s3-listing", MAX_LISTING_COUNT);
 
+  private final BlockingExecutor deletionExecutor =
+      new BlockingExecutor("tablelog-s3-deletion", MAX_DELETION_COUNT);
+
   private volatile boolean bucketConfirmed;
 
   /** Opens a whole bucket, without I/O. */
@@ -58,7 +62,9 @@ public final class S3ObjectStore implements ObjectStore {
     this.rootPrefix = ObjectKeys.toDirectoryPrefix(prefix);
     this.transport =
         new S3Transport(
-            settings, bucket, MAX_REQUEST_COUNT + MAX_BULK_OPERATION_COUNT + MAX_LISTING_COUNT);
+            settings,
+            bucket,
+            MAX_REQUEST_COUNT + MAX_BULK_OPERATION_COUNT + MAX_LISTING_COUNT + MAX_DELETION_COUNT);
     this.transfers = new S3FileTransfers(transport);
     this.bucketOperations = new S3BucketOperations(transport, rootPrefix);
   }
@@ -158,7 +164,7 @@ public final class S3ObjectStore implements ObjectStore {
         start += S3BucketOperations.MAX_DELETE_KEY_COUNT) {
       int end = Math.min(start + S3BucketOperations.MAX_DELETE_KEY_COUNT, bucketKeys.size());
       List<String> batch = bucketKeys.subList(start, end);
-      batches.add(bulkExecutor.submitAction(() -> bucketOperations.deleteObjects(batch)));
+      batches.add(deletionExecutor.submitAction(() -> bucketOperations.deleteObjects(batch)));
     }
     return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new));
   }
@@ -188,6 +194,7 @@ public final class S3ObjectStore implements ObjectStore {
     requestExecutor.close();
     bulkExecutor.close();
     listingExecutor.close();
+    deletionExecutor.close();
     transport.close();
   }
 

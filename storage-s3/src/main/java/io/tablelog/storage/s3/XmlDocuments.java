@@ -2,8 +2,8 @@ package io.tablelog.storage.s3;
 
 import io.tablelog.storage.StorageException;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +31,8 @@ final class XmlDocuments {
     try {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      // Every node is visited, and deferred nodes cost more to expand than to build at once.
+      factory.setFeature("http://apache.org/xml/features/dom/defer-node-expansion", false);
       DocumentBuilder builder = factory.newDocumentBuilder();
       builder.setErrorHandler(new DefaultHandler());
       root =
@@ -73,28 +75,40 @@ final class XmlDocuments {
     return children.get(0).getTextContent();
   }
 
-  /** Writes a document with one {@code itemName} element per map of field names to texts. */
-  static byte[] writeItems(String rootName, String itemName, List<Map<String, String>> items) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
+  /**
+   * Writes a document with one {@code itemName} element per map of field names to texts, followed
+   * by {@code rootFields}.
+   */
+  static byte[] writeItems(
+      String rootName,
+      String itemName,
+      List<Map<String, String>> items,
+      Map<String, String> rootFields) {
+    StringWriter output = new StringWriter();
     try {
-      XMLStreamWriter writer =
-          XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output, "UTF-8");
+      XMLStreamWriter writer = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output);
       writer.writeStartElement(rootName);
       writer.writeDefaultNamespace("http://s3.amazonaws.com/doc/2006-03-01/");
       for (Map<String, String> item : items) {
         writer.writeStartElement(itemName);
-        for (Map.Entry<String, String> field : item.entrySet()) {
-          writer.writeStartElement(field.getKey());
-          writer.writeCharacters(field.getValue());
-          writer.writeEndElement();
-        }
+        writeFields(writer, item);
         writer.writeEndElement();
       }
+      writeFields(writer, rootFields);
       writer.writeEndDocument();
       writer.close();
     } catch (XMLStreamException e) {
       throw new IllegalStateException("Cannot write the XML element " + rootName, e);
     }
-    return output.toByteArray();
+    return output.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static void writeFields(XMLStreamWriter writer, Map<String, String> fields)
+      throws XMLStreamException {
+    for (Map.Entry<String, String> field : fields.entrySet()) {
+      writer.writeStartElement(field.getKey());
+      writer.writeCharacters(field.getValue());
+      writer.writeEndElement();
+    }
   }
 }
