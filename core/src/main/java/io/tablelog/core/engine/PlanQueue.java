@@ -17,12 +17,22 @@ final class PlanQueue implements Executor {
 
   static final int BATCH_SIZE = 16;
 
+  /** Far above the cost of a narrow plan, and far below the clients' silence timeout. */
+  private static final long INLINE_BURST_NANOS = 2_000_000;
+
+  /** Bounds a burst even if the clock does not advance, as in a simulation. */
+  private static final long MIN_INLINE_COST_NANOS = 20_000;
+
+  /** When the thread's inline plans so far would end, if each took twice its measured time. */
+  private final ThreadLocal<long[]> inlineDeadlineNanos;
+
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int workerCount;
 
   PlanQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
+    inlineDeadlineNanos = ThreadLocal.withInitial(() -> new long[] {scheduler.getNanoTime()});
   }
 
   /**
@@ -30,10 +40,7 @@ final class PlanQueue implements Executor {
    * the head is never refused, because its retry would wait again.
    */
   void checkCapacity() {
-    int taskCount;
-    synchronized (this) {
-      taskCount = tasks.size();
-    }
+    int taskCount = countTasks();
     if (taskCount >= CAPACITY_PER_THREAD * scheduler.getThreadCount()) {
       throw new ServiceException(
           ServiceException.Code.OVERLOADED, taskCount + " plans are waiting for a processor");
@@ -51,6 +58,28 @@ final class PlanQueue implements Executor {
       workerCount++;
     }
     scheduler.execute(this::runBatch);
+  }
+
+  /**
+   * Runs {@code task} on the calling thread, which saves two thread wake-ups, unless plans are
+   * waiting or have taken half of that thread's recent time. It may be a transport thread, which
+   * commits and pings need too.
+   */
+  void runOrQueue(Runnable task) {
+    long[] deadlineNanos = inlineDeadlineNanos.get();
+    long startNanos = scheduler.getNanoTime();
+    long debtNanos = Math.max(0, deadlineNanos[0] - startNanos);
+    if (debtNanos > INLINE_BURST_NANOS || countTasks() > 0) {
+      execute(task);
+      return;
+    }
+    task.run();
+    long costNanos = Math.max(MIN_INLINE_COST_NANOS, scheduler.getNanoTime() - startNanos);
+    deadlineNanos[0] = startNanos + debtNanos + 2 * costNanos;
+  }
+
+  private synchronized int countTasks() {
+    return tasks.size();
   }
 
   private void runBatch() {

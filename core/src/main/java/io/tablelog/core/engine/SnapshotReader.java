@@ -63,11 +63,12 @@ final class SnapshotReader {
           confirmHead(predicate).thenCompose(state -> readHead(request, predicate));
       case MAX_STALENESS_MS ->
           reachVersion(request.getMinimumVersion(), Duration.ofMillis(request.getMaxStalenessMs()))
-              .thenComposeAsync(state -> readHead(request, predicate), planQueue);
+              .thenComposeAsync(state -> readHead(request, predicate), planQueue::runOrQueue);
       case VERSION ->
           reachVersion(request.getVersion(), RETENTION_STALENESS)
               .thenComposeAsync(
-                  state -> readVersion(request, predicate, request.getVersion()), planQueue);
+                  state -> readVersion(request, predicate, request.getVersion()),
+                  planQueue::runOrQueue);
       case TIMESTAMP_MS ->
           findVersionAt(request.getTimestampMs())
               .thenComposeAsync(version -> readVersion(request, predicate, version), planQueue);

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileSelector {
   private static final int MAX_UNINDEXED_FILE_COUNT = 256;
+  private static final CompletableFuture<List<FileMerger.Input>> NO_INPUTS =
+      CompletableFuture.completedFuture(List.of());
 
   /** The file indexes in {@code [from, to)}. */
   private record Span(int from, int to) {}
@@ -89,7 +91,7 @@ final class FileSelector {
     BoundsQuery.Candidates candidates =
         isWhole || !part.isResident(store) ? searchCachedIndex(part) : null;
     if (candidates != null && candidates.countFiles() == 0) {
-      return CompletableFuture.completedFuture(List.of());
+      return NO_INPUTS;
     }
     return part.loadFiles(store, priority)
         .thenCompose(
@@ -119,6 +121,9 @@ final class FileSelector {
   }
 
   private CompletableFuture<List<FileMerger.Input>> filterSpans(Sides sides) {
+    if (sides.added().isEmpty() && sides.removed().isEmpty()) {
+      return NO_INPUTS;
+    }
     return createInputs(
         sides.countFiles() > (readsStatistics ? 1 : 4) * Work.MAX_INLINE_FILE_COUNT,
         () -> filterSpans(sides.files().added(), sides.added()),
@@ -162,6 +167,9 @@ final class FileSelector {
   }
 
   private static List<Span> findSpans(SortedFiles files, List<KeyRange> ranges) {
+    if (files.getFileCount() == 0) {
+      return List.of();
+    }
     List<Span> spans = new ArrayList<>(1);
     for (int next = 0; next < ranges.size(); ) {
       int from = files.findIndex(ranges.get(next).start());
@@ -169,7 +177,9 @@ final class FileSelector {
         break;
       }
       int to = files.findIndex(ranges.get(next).end());
-      spans.add(new Span(from, to));
+      if (from < to) {
+        spans.add(new Span(from, to));
+      }
       if (to == files.getFileCount()) {
         break;
       }
@@ -184,6 +194,9 @@ final class FileSelector {
 
   /** Evaluates the predicate for each file, or once per partition if it reads no statistics. */
   private List<FileList> filterSpans(SortedFiles files, List<Span> spans) {
+    if (spans.isEmpty()) {
+      return List.of();
+    }
     SliceCollector slices = new SliceCollector(files);
     for (Span span : spans) {
       if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
@@ -203,7 +216,9 @@ final class FileSelector {
 
   private static int findPartitionEnd(SortedFiles files, int from, int limit) {
     Partition partition = files.getFile(from).getPartition();
-    return Search.findNext(from + 1, limit, i -> !files.getFile(i).isInPartition(partition));
+    return files.getFile(limit - 1).isInPartition(partition)
+        ? limit
+        : Search.findNext(from + 1, limit, i -> !files.getFile(i).isInPartition(partition));
   }
 
   /** Evaluates the predicate for each of the ascending {@code candidates} in {@code spans}. */

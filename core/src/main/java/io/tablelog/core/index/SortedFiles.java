@@ -17,6 +17,7 @@ final class SortedFiles {
   private final List<FileList> blocks;
   private final int[] startIndexes;
   private final int byteCount;
+  private final KeySamples keySamples;
 
   /** Wraps non-empty {@code blocks}, whose concatenation is sorted. */
   SortedFiles(List<FileList> blocks) {
@@ -28,6 +29,7 @@ final class SortedFiles {
       total = Math.addExact(total, blocks.get(block).getEncodedByteCount());
     }
     byteCount = total;
+    keySamples = new KeySamples(getFileCount(), this::getFile);
   }
 
   List<FileList> getBlocks() {
@@ -44,6 +46,7 @@ final class SortedFiles {
 
   long getMemoryByteCount() {
     return byteCount
+        + keySamples.getMemoryByteCount()
         + (long) Integer.BYTES * getFileCount()
         + (long) BLOCK_OVERHEAD_BYTE_COUNT * blocks.size();
   }
@@ -59,18 +62,7 @@ final class SortedFiles {
 
   /** Returns the index of the first file that is not below {@code key}. */
   int findIndex(byte[] key) {
-    int nextBlock =
-        Search.findFirst(
-            0, blocks.size(), block -> blocks.get(block).get(0).compareToKey(key) >= 0);
-    if (nextBlock == 0) {
-      return 0;
-    }
-    FileList files = blocks.get(nextBlock - 1);
-    if (files.get(files.size() - 1).compareToKey(key) < 0) {
-      return startIndexes[nextBlock];
-    }
-    return startIndexes[nextBlock - 1]
-        + Search.findFirst(0, files.size(), index -> files.get(index).compareToKey(key) >= 0);
+    return keySamples.findIndex(key, this);
   }
 
   /** Appends views of the files in {@code [from, to)} to {@code slices}. */

@@ -38,7 +38,7 @@ class PlanOverloadTest {
 
   @Test
   void refusesPlansBeyondTheQueueAtOnceAndRecovers() {
-    List<CompletableFuture<ReadResponse>> queued = sendPlans(PlanQueue.CAPACITY_PER_THREAD);
+    List<CompletableFuture<ReadResponse>> queued = fillQueue();
     assertThatThrownBy(() -> engine.readSnapshot(PLAN).getNow(null))
         .cause()
         .isInstanceOfSatisfying(
@@ -54,7 +54,7 @@ class PlanOverloadTest {
 
   @Test
   void commitsBeforeTheBacklogOfPlans() {
-    List<CompletableFuture<ReadResponse>> plans = sendPlans(PlanQueue.CAPACITY_PER_THREAD);
+    List<CompletableFuture<ReadResponse>> plans = fillQueue();
     CompletableFuture<Long> earlierPlanCount =
         engine
             .submitCommit(table.createAppend("writer", 2, table.createFiles(1, 1)).build())
@@ -66,6 +66,19 @@ class PlanOverloadTest {
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(earlierPlanCount.getNow(Long.MAX_VALUE)).isLessThan(plans.size() / 4);
     assertThat(plans).allSatisfy(plan -> assertThat(plan).isCompleted());
+  }
+
+  /** Returns the queued plans. The first few run on the calling thread instead. */
+  private List<CompletableFuture<ReadResponse>> fillQueue() {
+    CompletableFuture<ReadResponse> firstQueued =
+        Stream.generate(() -> engine.readSnapshot(PLAN))
+            .limit(100)
+            .filter(plan -> !plan.isDone())
+            .findFirst()
+            .orElseThrow();
+    return Stream.concat(
+            Stream.of(firstQueued), sendPlans(PlanQueue.CAPACITY_PER_THREAD - 1).stream())
+        .toList();
   }
 
   private List<CompletableFuture<ReadResponse>> sendPlans(int planCount) {
