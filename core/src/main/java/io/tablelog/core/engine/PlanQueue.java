@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * thread, so a commit's task waits for one batch and not for the backlog. Thread-safe.
  */
 final class PlanQueue implements Executor {
-  /** About 50 ms of one-partition plans. */
+  /** About 100 ms of one-partition plans. */
   static final int CAPACITY_PER_THREAD = 1024;
 
-  static final int BATCH_SIZE = 16;
+  static final Duration MAX_UNCONGESTED_WAIT = Duration.ofMillis(50);
+
+  private static final int BATCH_SIZE = 16;
 
   /** Far above the cost of a narrow plan, and far below the clients' silence timeout. */
   private static final long INLINE_BURST_NANOS = 2_000_000;
@@ -23,12 +26,15 @@ final class PlanQueue implements Executor {
   /** Bounds a burst even if the clock does not advance, as in a simulation. */
   private static final long MIN_INLINE_COST_NANOS = 20_000;
 
+  private record QueuedTask(Runnable task, long arrivalNanos) {}
+
   /** When the thread's inline plans so far would end, if each took twice its measured time. */
   private final ThreadLocal<long[]> inlineDeadlineNanos;
 
   private final Scheduler scheduler;
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<QueuedTask> tasks = new ArrayDeque<>();
   private int workerCount;
+  private volatile boolean congested;
 
   PlanQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -47,11 +53,17 @@ final class PlanQueue implements Executor {
     }
   }
 
+  /** Returns whether clients should slow down, so that the queue does not fill. */
+  boolean isCongested() {
+    return congested;
+  }
+
   /** Queues {@code task}, which must not throw. */
   @Override
   public void execute(Runnable task) {
+    QueuedTask queued = new QueuedTask(task, scheduler.getNanoTime());
     synchronized (this) {
-      tasks.add(task);
+      tasks.add(queued);
       if (workerCount == scheduler.getThreadCount()) {
         return;
       }
@@ -94,10 +106,13 @@ final class PlanQueue implements Executor {
   }
 
   private synchronized @Nullable Runnable takeTaskOrStop() {
-    Runnable task = tasks.poll();
-    if (task == null) {
+    QueuedTask next = tasks.poll();
+    if (next == null) {
       workerCount--;
+      congested = false;
+      return null;
     }
-    return task;
+    congested = scheduler.getNanoTime() - next.arrivalNanos() > MAX_UNCONGESTED_WAIT.toNanos();
+    return next.task();
   }
 }

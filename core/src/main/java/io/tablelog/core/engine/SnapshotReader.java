@@ -170,10 +170,11 @@ final class SnapshotReader {
                     response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
   }
 
-  private static CompletableFuture<ReadResponse> addHeadFields(
+  private CompletableFuture<ReadResponse> addHeadFields(
       ReadRequest request, TableState state, ReadResponse.Builder response) {
     response
         .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
+        .setCongested(planQueue.isCongested())
         .setLogSequence(state.getSequence())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
     if (request.getIncludesLeases()) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the reads of one table that a catalog has in progress, retries included. Further reads
  * wait here, where they cost the servers nothing and hold no response. The limit shrinks while
- * servers report overload. Thread-safe.
+ * servers report congestion or overload. Thread-safe.
  */
 public final class ReadWindow {
   /** Enough for 20,000 linearizable plans a second. */
@@ -26,7 +26,7 @@ public final class ReadWindow {
    * Once the oldest read has waited this long, the newest goes first. In arrival order, every read
    * would wait for the whole backlog, even after the overload has ended.
    */
-  static final Duration MAX_ORDERED_WAIT = Duration.ofSeconds(1);
+  static final Duration MAX_ORDERED_WAIT = Duration.ofMillis(250);
 
   private record WaitingRead(
       Function<Duration, CompletableFuture<ReadResponse>> send,
@@ -78,12 +78,18 @@ public final class ReadWindow {
 
   /**
    * Adapts the size to the outcome of one attempt. A larger window grows less with each success, so
-   * clients converge to equal shares, at which one attempt in {@code sqrt(size)} is refused.
+   * clients converge to equal shares. A round trip in which every response reports congestion
+   * halves the size.
    */
-  public synchronized void recordAttempt(@Nullable Throwable failure) {
-    if (failure == null) {
-      size = Math.min(MAX_SIZE, size + 1 / Math.sqrt(size));
-    } else if (Futures.unwrapFailure(failure) instanceof ServiceException refusal
+  public synchronized void recordAttempt(
+      @Nullable ReadResponse response, @Nullable Throwable failure) {
+    if (response != null) {
+      size =
+          response.getCongested()
+              ? Math.max(1, size - 0.5)
+              : Math.min(MAX_SIZE, size + 1 / Math.sqrt(size));
+    } else if (failure != null
+        && Futures.unwrapFailure(failure) instanceof ServiceException refusal
         && refusal.getCode() == ServiceException.Code.OVERLOADED) {
       size = Math.max(1, size - 1);
     }

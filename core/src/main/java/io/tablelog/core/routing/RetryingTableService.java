@@ -18,7 +18,7 @@ import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,20 +86,17 @@ public final class RetryingTableService implements TableService {
   }
 
   /**
-   * Reads with a shorter timeout, and passes each attempt's failure, or null for a success, to
-   * {@code attemptListener}.
+   * Reads with a shorter timeout, and passes each attempt's response or failure to {@code
+   * attemptListener}.
    */
   public CompletableFuture<ReadResponse> readSnapshot(
       ReadRequest request,
       Duration remainingTimeout,
-      Consumer<@Nullable Throwable> attemptListener) {
+      BiConsumer<ReadResponse, Throwable> attemptListener) {
     return retryCall(
         request.getTable(),
         remainingTimeout,
-        () ->
-            delegate
-                .readSnapshot(request)
-                .whenComplete((response, failure) -> attemptListener.accept(failure)));
+        () -> delegate.readSnapshot(request).whenComplete(attemptListener));
   }
 
   @Override

@@ -53,6 +53,15 @@ class PlanOverloadTest {
   }
 
   @Test
+  void reportsCongestionOnlyWhilePlansWait() {
+    List<CompletableFuture<ReadResponse>> plans = fillQueue();
+    scheduler.pauseFor(PlanQueue.MAX_UNCONGESTED_WAIT.plusMillis(1));
+    scheduler.runFor(Duration.ZERO);
+    assertThat(plans).allMatch(plan -> plan.getNow(null).getCongested());
+    assertThat(engine.readSnapshot(PLAN).getNow(null).getCongested()).isFalse();
+  }
+
+  @Test
   void commitsBeforeTheBacklogOfPlans() {
     List<CompletableFuture<ReadResponse>> plans = fillQueue();
     CompletableFuture<Long> earlierPlanCount =

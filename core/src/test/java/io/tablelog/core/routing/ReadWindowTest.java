@@ -82,16 +82,26 @@ class ReadWindowTest {
   @Test
   void shrinksOnOverloadAndGrowsOnSuccess() {
     for (int index = 0; index < 2 * ReadWindow.MAX_SIZE; index++) {
-      window.recordAttempt(new ServiceException(ServiceException.Code.OVERLOADED, "injected"));
+      window.recordAttempt(
+          null, new ServiceException(ServiceException.Code.OVERLOADED, "injected"));
     }
     submitReads("read", 2 * ReadWindow.MAX_SIZE);
     assertThat(sentReads).hasSize(1);
 
     for (int index = 0; index < 25 * ReadWindow.MAX_SIZE; index++) {
-      window.recordAttempt(null);
+      window.recordAttempt(RESPONSE, null);
     }
     answerOldestRead();
     assertThat(sentReads).hasSize(ReadWindow.MAX_SIZE);
+  }
+
+  @Test
+  void halvesAfterARoundTripOfCongestion() {
+    for (int index = 0; index < ReadWindow.MAX_SIZE; index++) {
+      window.recordAttempt(ReadResponse.newBuilder().setCongested(true).build(), null);
+    }
+    submitReads("read", ReadWindow.MAX_SIZE);
+    assertThat(sentReads).hasSize(ReadWindow.MAX_SIZE / 2);
   }
 
   @Test

@@ -1,0 +1,156 @@
+#!/usr/bin/env python3
+"""Runs `tablelog bench` on Linux with each server on its own cores, and prints a short summary.
+
+The heaps are touched in advance, so that the run does not measure page faults. Arguments that this
+script does not know are passed to `bench`.
+"""
+
+import argparse
+import csv
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+# The load starts about this long after the log line that announces it.
+START_DELAY_S = 4
+
+
+def parse_cores(text):
+    bounds = [int(bound) for bound in text.split("-")]
+    return list(range(bounds[0], bounds[-1] + 1))
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("launcher")
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--server-cores", type=parse_cores, nargs="+", required=True)
+    parser.add_argument("--other-cores", required=True, help="for the generator and storage")
+    parser.add_argument("--pin-after", type=float, default=0, help="seconds of warm-up, unpinned")
+    parser.add_argument("--window", type=float, nargs=2, required=True, help="seconds of the run")
+    parser.add_argument("--rate-factor", type=float, default=1, help="multiplies the plan rates")
+    parser.add_argument("--generator-heap", default="8g")
+    parser.add_argument("--timeout", type=float, default=60, help="seconds after the load ends")
+    return parser.parse_known_args()
+
+
+def list_children(process_id):
+    tasks = Path(f"/proc/{process_id}/task").glob("*/children")
+    return [int(child) for task in tasks for child in read_if_present(task).split()]
+
+
+def read_if_present(path):
+    try:
+        return Path(path).read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
+def read_cpu_seconds(process_id):
+    fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def pin_servers(server_ids, core_lists):
+    for server_id, cores in zip(server_ids, core_lists):
+        command = ["taskset", "-apc", ",".join(map(str, cores)), str(server_id)]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
+
+
+def start_bench(arguments, bench_arguments, workload):
+    directory = arguments.output_directory
+    (directory / "workload.json").write_text(json.dumps(workload))
+    server_options = [
+        f"-XX:ActiveProcessorCount={len(arguments.server_cores[0])}",
+        *"-Xms4g -Xmx4g -XX:+UseG1GC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch".split(),
+    ]
+    server_count = len(arguments.server_cores)
+    command = [
+        *("taskset", "-c", arguments.other_cores, arguments.launcher),
+        *("bench", directory / "workload.json", "--no-cold-start", "--storage-nodes=1"),
+        *(f"--table-servers={server_count}", f"--read-servers={server_count}"),
+        *(f"--report={directory}/report.json", f"--time-series={directory}/series.csv"),
+        f"--directory={directory}/cluster",
+        *(f"--server-jvm-option={option}" for option in server_options),
+        *bench_arguments,
+    ]
+    heap = arguments.generator_heap
+    environment = dict(os.environ, TABLELOG_JAVA_OPTS=f"-Xms{heap} -Xmx{heap} -XX:+AlwaysPreTouch")
+    with open(directory / "bench.log", "w") as log:
+        return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+
+
+def measure_cores(process_ids, start_time, window):
+    """Returns the mean number of cores that each process used during `window`."""
+    samples = []
+    for offset_s in window:
+        time.sleep(max(0, start_time + offset_s - time.monotonic()))
+        samples.append([read_cpu_seconds(process_id) for process_id in process_ids])
+    return [(after - before) / (window[1] - window[0]) for before, after in zip(*samples)]
+
+
+def format_latency(summary):
+    return f"{summary['p50_ms']}/{summary['p99_ms']}"
+
+
+def summarize_run(directory, window, duration_s):
+    """Returns p50/p99 by client group, and the plans that finished each second in `window`."""
+    with open(directory / "series.csv", newline="") as series_file:
+        finished_count = sum(
+            int(row.get("finished_count", 0))
+            for row in csv.DictReader(series_file)
+            if row["kind"] == "partition_plan" and window[0] <= float(row["time_s"]) < window[1]
+        )
+    report = json.loads((directory / "report.json").read_text())
+    return [
+        *(f"{group['kind']}={format_latency(group['latency'])}" for group in report["groups"]),
+        f"plans/s={finished_count / (window[1] - window[0]):.0f}",
+        f"get={format_latency(report['storage_get'])}",
+        f"gets/s={report['storage_request_counts']['GET'] / duration_s:.0f}",
+        f"violations={report['violation_count']}",
+    ]
+
+
+def run_measurement(arguments, bench_arguments):
+    directory = arguments.output_directory
+    directory.mkdir(parents=True)
+    workload = json.loads(arguments.workload.read_text())
+    for group in workload["tables"][0]["dashboards"]:
+        group["count"] = round(group["count"] * arguments.rate_factor)
+    bench = start_bench(arguments, bench_arguments, workload)
+    try:
+        while "Running the load" not in (log_text := (directory / "bench.log").read_text()):
+            if bench.poll() is not None:
+                raise SystemExit(f"bench ended before the load started: {log_text[-300:]}")
+            time.sleep(0.1)
+        start_time = time.monotonic() + START_DELAY_S
+        server_ids = [
+            child
+            for child in list_children(bench.pid)
+            if "server" in read_if_present(f"/proc/{child}/cmdline").split("\0")
+        ]
+        pin_arguments = (server_ids, arguments.server_cores)
+        threading.Timer(arguments.pin_after, pin_servers, pin_arguments).start()
+        generator, *servers = measure_cores([bench.pid, *server_ids], start_time, arguments.window)
+        fields = [f"server_cores={sum(servers):.2f}", f"generator_cores={generator:.2f}"]
+        try:
+            bench.wait(start_time + workload["duration_s"] + arguments.timeout - time.monotonic())
+            fields += summarize_run(directory, arguments.window, workload["duration_s"])
+        except (subprocess.TimeoutExpired, FileNotFoundError):
+            fields.append("no report")
+        print(directory.name, *fields)
+    finally:
+        if bench.poll() is None:
+            for process_id in [*list_children(bench.pid), bench.pid]:
+                os.kill(process_id, signal.SIGKILL)
+        shutil.rmtree(directory / "cluster", ignore_errors=True)
+
+
+if __name__ == "__main__":
+    run_measurement(*parse_arguments())
