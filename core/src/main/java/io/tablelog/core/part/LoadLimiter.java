@@ -7,8 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * An asynchronous semaphore over the bytes of loads in progress, first-in, first-out within each
@@ -21,6 +22,7 @@ final class LoadLimiter {
   private final long maxBulkByteCount;
   private final Map<Object, Waiter> interactiveWaiters = new LinkedHashMap<>();
   private final Map<Object, Waiter> bulkWaiters = new LinkedHashMap<>();
+  private final Map<Object, CompletableFuture<Void>> urgencies = new ConcurrentHashMap<>();
   private long activeByteCount;
 
   LoadLimiter(long maxByteCount) {
@@ -32,27 +34,40 @@ final class LoadLimiter {
    * Starts {@code load} now if it fits, and otherwise later on {@code executor}.
    *
    * @param key unique among the loads that have not completed
+   * @param load gets a future that completes when the load is or becomes interactive
    */
   <T> CompletableFuture<T> runLoad(
       Object key,
       long byteCount,
       LoadPriority priority,
       Executor executor,
-      Supplier<CompletableFuture<T>> load) {
+      Function<CompletableFuture<Void>, CompletableFuture<T>> load) {
+    CompletableFuture<Void> urgency = new CompletableFuture<>();
+    if (priority == LoadPriority.INTERACTIVE) {
+      urgency.complete(null);
+    }
+    urgencies.put(key, urgency);
     // A load above the limit takes the whole share of bulk loads.
     Waiter waiter = new Waiter(Math.min(byteCount, maxBulkByteCount), new CompletableFuture<>());
     updateQueues(
         () -> (priority == LoadPriority.BULK ? bulkWaiters : interactiveWaiters).put(key, waiter));
     CompletableFuture<T> result =
         waiter.permit().isDone()
-            ? Futures.callOperation(load)
-            : waiter.permit().thenComposeAsync(unused -> load.get(), executor);
+            ? Futures.callOperation(() -> load.apply(urgency))
+            : waiter.permit().thenComposeAsync(unused -> load.apply(urgency), executor);
     return result.whenComplete(
-        (value, failure) -> updateQueues(() -> activeByteCount -= waiter.byteCount()));
+        (value, failure) -> {
+          urgencies.remove(key);
+          updateQueues(() -> activeByteCount -= waiter.byteCount());
+        });
   }
 
-  /** Makes the load of {@code key} interactive, if it is waiting. */
+  /** Makes the load of {@code key} interactive, if there is one. */
   void raisePriority(Object key) {
+    CompletableFuture<Void> urgency = urgencies.get(key);
+    if (urgency != null) {
+      urgency.complete(null);
+    }
     updateQueues(
         () -> {
           Waiter waiter = bulkWaiters.remove(key);

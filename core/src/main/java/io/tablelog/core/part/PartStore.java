@@ -116,19 +116,20 @@ public final class PartStore {
   public <T extends Cacheable> CompletableFuture<T> loadPart(
       PartReference part, Variant<T> variant, LoadPriority priority, Function<byte[], T> decoder) {
     PartCache.Key key = createKey(part, variant);
-    Supplier<CompletableFuture<T>> loader =
-        () ->
+    Function<CompletableFuture<Void>, CompletableFuture<T>> loader =
+        urgency ->
             downloadPart(part)
-                .thenApplyAsync(
-                    bytes -> decodePart(part, verifyPart(part, bytes), decoder),
-                    scheduler.getBackgroundExecutor());
+                .thenCompose(
+                    bytes ->
+                        computeInBackground(
+                            () -> decodePart(part, verifyPart(part, bytes), decoder), urgency));
     long byteCount = Math.max(part.getByteCount(), 0);
     LoadLimiter limiter = cache.getLimiter();
     CompletableFuture<T> value =
         deriveValue(
             part, variant, () -> limiter.runLoad(key, byteCount, priority, scheduler, loader));
     if (priority == LoadPriority.INTERACTIVE && !value.isDone()) {
-      // This call may have joined a bulk load that is still waiting.
+      // This call may have joined a bulk load.
       limiter.raisePriority(key);
     }
     return value;
@@ -193,6 +194,19 @@ public final class PartStore {
         ? CompletableFuture.runAsync(
             () -> spillFile.writePart(key, bytes), scheduler.getBackgroundExecutor())
         : objectStore.putObject(key, bytes);
+  }
+
+  /** Runs {@code task} once, and ahead of other background tasks after {@code urgency}. */
+  private <T> CompletableFuture<T> computeInBackground(
+      Supplier<T> task, CompletableFuture<Void> urgency) {
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<T> result = start.thenApply(started -> task.get());
+    Runnable startTask = () -> start.complete(null);
+    if (!urgency.isDone()) {
+      scheduler.getBackgroundExecutor().execute(startTask);
+    }
+    var unused = urgency.thenRunAsync(startTask, scheduler.getUrgentExecutor());
+    return result;
   }
 
   private PartCache.Key createKey(PartReference part, Variant<?> variant) {

@@ -37,6 +37,11 @@ public interface Scheduler extends Executor {
   /** Returns the executor for long computations, which must not delay commits. */
   Executor getBackgroundExecutor();
 
+  /** Returns a background executor whose tasks may pass waiting ones, for a request's own work. */
+  default Executor getUrgentExecutor() {
+    return getBackgroundExecutor();
+  }
+
   /** Returns a future that completes after {@code delay}. */
   default CompletableFuture<Void> completeAfter(Duration delay) {
     CompletableFuture<Void> elapsed = new CompletableFuture<>();

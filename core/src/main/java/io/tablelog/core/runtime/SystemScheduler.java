@@ -19,8 +19,9 @@ public final class SystemScheduler implements Scheduler {
 
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
-  private final ThreadPoolExecutor foreground = createPool("task", 1);
-  private final Executor background = createPool("background", 2);
+  private final ThreadPoolExecutor foreground = createForegroundPool();
+  private final BackgroundPool background =
+      new BackgroundPool(countThreads(2), createThreadFactory("background"), System::nanoTime);
   private final ThreadLocal<SplittableRandom> random;
 
   private SystemScheduler() {
@@ -72,15 +73,24 @@ public final class SystemScheduler implements Scheduler {
     return background;
   }
 
-  private static ThreadPoolExecutor createPool(String name, int processorsPerThread) {
-    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / processorsPerThread);
+  @Override
+  public Executor getUrgentExecutor() {
+    return background::executeUrgently;
+  }
+
+  private static int countThreads(int processorsPerThread) {
+    return Math.max(2, Runtime.getRuntime().availableProcessors() / processorsPerThread);
+  }
+
+  private static ThreadPoolExecutor createForegroundPool() {
+    int threadCount = countThreads(1);
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        createThreadFactory(name));
+        createThreadFactory("task"));
   }
 
   private static ThreadFactory createThreadFactory(String name) {

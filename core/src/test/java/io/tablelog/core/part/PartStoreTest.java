@@ -189,7 +189,7 @@ class PartStoreTest {
             byteCount,
             priority,
             Runnable::run,
-            () -> startedLoads.computeIfAbsent(key, absent -> new CompletableFuture<>()));
+            urgency -> startedLoads.computeIfAbsent(key, absent -> new CompletableFuture<>()));
   }
 
   private void finishLoad(String key) {
