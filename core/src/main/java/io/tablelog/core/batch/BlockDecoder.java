@@ -3,7 +3,9 @@ package io.tablelog.core.batch;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one block, whose checksum the caller has verified. */
@@ -24,6 +26,15 @@ final class BlockDecoder {
       floor = row;
     }
     return floor;
+  }
+
+  static List<BatchRow> readRows(byte[] block) {
+    BlockDecoder decoder = new BlockDecoder(block);
+    List<BatchRow> rows = new ArrayList<>();
+    for (BatchRow row = decoder.readRow(); row != null; row = decoder.readRow()) {
+      rows.add(row);
+    }
+    return rows;
   }
 
   /** Returns the next row, or null at the end of the block. */

@@ -13,6 +13,7 @@ import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +23,8 @@ record SegmentReader(PartStore store, BatchSegment segment) {
   /** An estimate of the heap that a decoded index takes for each encoded byte. */
   private static final int INDEX_EXPANSION = 6;
 
+  private static final long BYTES_PER_ROW = 64;
+
   private record CachedBlock(byte[] bytes) implements Cacheable {
     @Override
     public long getMemoryByteCount() {
@@ -29,10 +32,30 @@ record SegmentReader(PartStore store, BatchSegment segment) {
     }
   }
 
-  private record CachedIndex(BatchSegmentIndex index) implements Cacheable {
+  /** The maxima are decoded once, because after a failover every writer needs a lookup. */
+  private record CachedIndex(BatchSegmentIndex index, List<BatchRow> writerMaxima)
+      implements Cacheable {
+    CachedIndex(BatchSegmentIndex index) {
+      this(index, BlockDecoder.readRows(index.getWriterMaxima().toByteArray()));
+    }
+
     @Override
     public long getMemoryByteCount() {
-      return (long) index.getSerializedSize() * INDEX_EXPANSION;
+      return (long) index.getSerializedSize() * INDEX_EXPANSION
+          + writerMaxima.stream()
+              .mapToLong(row -> BYTES_PER_ROW + row.writer().length + row.sourceId().length)
+              .sum();
+    }
+
+    /** Returns the maximum of {@code key}'s writer, or a smaller row if that writer has none. */
+    BatchRow findMaximum(BatchRow key) {
+      int position =
+          Collections.binarySearch(writerMaxima, key.getWriterUpperBound(), BatchRow::compareKey);
+      return position >= 0 ? writerMaxima.get(position) : getRowBefore(-position - 1);
+    }
+
+    private BatchRow getRowBefore(int position) {
+      return position == 0 ? BatchRow.MINIMUM : writerMaxima.get(position - 1);
     }
   }
 
@@ -61,13 +84,12 @@ record SegmentReader(PartStore store, BatchSegment segment) {
    * writer if there is none. {@code key} must not be below the segment's first key.
    */
   CompletableFuture<BatchRow> findFloor(BatchRow key) {
-    return loadIndex()
+    return loadCachedIndex()
         .thenCompose(
-            index -> {
-              if (!index.getWriterMaxima().isEmpty()) {
-                BatchRow maximum =
-                    BlockDecoder.findFloor(
-                        index.getWriterMaxima().toByteArray(), key.getWriterUpperBound());
+            cached -> {
+              BatchSegmentIndex index = cached.index();
+              if (!cached.writerMaxima().isEmpty()) {
+                BatchRow maximum = cached.findMaximum(key);
                 if (maximum.compareKey(key) <= 0) {
                   return completedFuture(maximum);
                 }
@@ -89,17 +111,21 @@ record SegmentReader(PartStore store, BatchSegment segment) {
   }
 
   CompletableFuture<BatchSegmentIndex> loadIndex() {
+    return loadCachedIndex().thenApply(CachedIndex::index);
+  }
+
+  private CompletableFuture<CachedIndex> loadCachedIndex() {
     if (segment.hasIndex()) {
-      return loadRange(segment.getIndex(), CachedIndex.class, this::parseIndex)
-          .thenApply(CachedIndex::index);
+      return loadRange(segment.getIndex(), CachedIndex.class, this::parseIndex);
     }
     return completedFuture(
-        BatchSegmentIndex.newBuilder()
-            .addBlocks(
-                BatchSegmentIndex.Block.newBuilder()
-                    .setFirstKey(segment.getFirstKey())
-                    .setRange(segment.getBlock()))
-            .build());
+        new CachedIndex(
+            BatchSegmentIndex.newBuilder()
+                .addBlocks(
+                    BatchSegmentIndex.Block.newBuilder()
+                        .setFirstKey(segment.getFirstKey())
+                        .setRange(segment.getBlock()))
+                .build()));
   }
 
   /** Reads adjacent {@code ranges} with one request, and does not cache them. */

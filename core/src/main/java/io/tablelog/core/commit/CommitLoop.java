@@ -17,11 +17,13 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,6 +50,8 @@ public final class CommitLoop {
   private final BatchTracker batches = new BatchTracker();
   private final Reservations reservations;
   private final Contention contention;
+  private final Yielding yielding;
+  private final BurstGathering gathering;
   private boolean roundRunning;
 
   /**
@@ -58,6 +62,7 @@ public final class CommitLoop {
    *     are answered
    */
   public CommitLoop(
+      ObjectStore store,
       LogFollower follower,
       HeadProbe probe,
       LogReader log,
@@ -76,6 +81,8 @@ public final class CommitLoop {
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
     this.reservations = new Reservations(scheduler);
     this.contention = new Contention(serverAddress, scheduler);
+    this.yielding = new Yielding(store, probe, scheduler, !serverAddress.isEmpty());
+    this.gathering = new BurstGathering(scheduler, loop);
   }
 
   /** Commits {@code request}. A storage failure leaves the outcome unknown. */
@@ -139,10 +146,12 @@ public final class CommitLoop {
 
   private void enqueueCommit(PendingCommit pending) {
     queue.add(pending);
+    gathering.recordArrival();
     if (!roundRunning) {
       roundRunning = true;
       // Requests that are already on their way to the queue join this round.
-      loop.execute(this::startRound);
+      continueRound(
+          gathering.gatherRequests(contention.getAttemptTime()), List.of(), unused -> startRound());
     }
   }
 
@@ -150,6 +159,13 @@ public final class CommitLoop {
     if (queue.isEmpty()) {
       roundRunning = false;
       contention.recordIdle();
+      yielding.recordIdle();
+      return;
+    }
+    Optional<CompletableFuture<Void>> pause =
+        yielding.startPause(follower.getState().getSequence());
+    if (pause.isPresent()) {
+      continueRound(pause.get(), List.of(), unused -> runRound());
     } else if (contention.needsProbe(follower.getState().position())) {
       Duration backoff = contention.drawBackoff();
       CompletableFuture<Void> waited =
@@ -182,7 +198,9 @@ public final class CommitLoop {
         return;
       }
       LogObject object = round.buildObject(attemptId, contention.getServerAddress());
-      creation = writer.createLogFile(object);
+      LogWriter.Attempt attempt = writer.createLogFile(object);
+      follower.prepareLogFile(attempt.proposed());
+      creation = attempt.winner();
     } catch (RuntimeException failure) {
       creation = CompletableFuture.failedFuture(failure);
     }
@@ -236,9 +254,12 @@ public final class CommitLoop {
   }
 
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
+    contention.recordAttemptTime(scheduler.getNanoTime() - startNanos);
+    gathering.recordAttemptEnd();
     follower.applyLogFile(file);
     if (file.body().getAttemptId().equals(attemptId)) {
       contention.recordWin(file.getSequence());
+      yielding.recordWin(contention.getAttemptTime());
       probe.recordConfirmation(startNanos);
       scheduler.execute(
           () -> {
@@ -248,7 +269,8 @@ public final class CommitLoop {
                     one.answer().deliverAnswer(one.pending().response, file.body().getVersion()));
           });
     } else {
-      contention.recordLoss();
+      contention.recordLoss(file);
+      yielding.recordLoss(file, contention.getAttemptTime());
       requeueCommits(decided.stream().map(Decided::pending).toList());
     }
     startRound();

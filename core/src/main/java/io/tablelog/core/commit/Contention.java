@@ -1,5 +1,7 @@
 package io.tablelog.core.commit;
 
+import com.google.common.collect.Comparators;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.LogPosition;
@@ -17,12 +19,19 @@ final class Contention {
   /** A server whose last object is older than this is not assumed to be alive. */
   private static final long ACTIVE_SERVER_PERIOD_MS = 2000;
 
+  /** The same for a server that the client reports as slow. */
+  private static final long SLOW_SERVER_PERIOD_MS = 400;
+
+  private static final int ATTEMPT_TIME_SMOOTHING = 8;
+
   private final String serverAddress;
   private final Scheduler scheduler;
 
   private long wonSequence = -1;
   private int consecutiveLossCount;
+  private boolean lostToServer;
   private long contendedUntilNanos;
+  private long attemptNanos;
 
   Contention(String serverAddress, Scheduler scheduler) {
     this.serverAddress = serverAddress;
@@ -34,12 +43,27 @@ final class Contention {
     return serverAddress;
   }
 
+  /** Returns the moving average of the time that an attempt takes, or zero before the first. */
+  Duration getAttemptTime() {
+    return Duration.ofNanos(attemptNanos);
+  }
+
+  /** The cap keeps one stall or outage from distorting the average. */
+  void recordAttemptTime(long nanos) {
+    attemptNanos =
+        attemptNanos == 0
+            ? nanos
+            : attemptNanos
+                + (Math.min(nanos, 2 * attemptNanos) - attemptNanos) / ATTEMPT_TIME_SMOOTHING;
+  }
+
   void recordWin(long sequence) {
     wonSequence = sequence;
     consecutiveLossCount = 0;
   }
 
-  void recordLoss() {
+  void recordLoss(LogFile winner) {
+    lostToServer = !winner.body().getWriterAddress().isEmpty();
     consecutiveLossCount = Math.min(consecutiveLossCount + 1, MAXIMUM_COUNTED_LOSSES);
     contendedUntilNanos = scheduler.getNanoTime() + CONTENDED_PERIOD.toNanos();
   }
@@ -57,11 +81,16 @@ final class Contention {
         || (serverAddress.isEmpty() && contendedUntilNanos - scheduler.getNanoTime() > 0);
   }
 
-  /** Returns the delay before the next attempt. A server holds many commits, and never waits. */
+  /**
+   * Returns the delay before the next attempt. A server holds many commits, and never waits. A
+   * writer that lost to a server waits little, so that it does not miss the server's pause.
+   */
   Duration drawBackoff() {
-    return serverAddress.isEmpty() && consecutiveLossCount > 1
-        ? scheduler.drawJitter(BACKOFF_PER_LOSS.multipliedBy(consecutiveLossCount - 1L))
-        : Duration.ZERO;
+    if (!serverAddress.isEmpty() || consecutiveLossCount <= 1) {
+      return Duration.ZERO;
+    }
+    Duration limit = BACKOFF_PER_LOSS.multipliedBy(consecutiveLossCount - 1L);
+    return scheduler.drawJitter(lostToServer ? Comparators.min(limit, getAttemptTime()) : limit);
   }
 
   /** Returns whether {@code request} should go to the server that wrote the last object. */
@@ -73,6 +102,8 @@ final class Contention {
         && !request.getUnreachableServersList().contains(winner)
         && (consecutiveLossCount > 0
             || Math.abs(scheduler.getWallTime().toEpochMilli() - position.timestampMs())
-                < ACTIVE_SERVER_PERIOD_MS);
+                < (request.getSlowServersList().contains(winner)
+                    ? SLOW_SERVER_PERIOD_MS
+                    : ACTIVE_SERVER_PERIOD_MS));
   }
 }

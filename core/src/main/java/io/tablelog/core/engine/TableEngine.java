@@ -79,7 +79,7 @@ public final class TableEngine implements TableService {
     scheduler = resources.scheduler();
     parts = new PartStore(store, resources.partCache(), scheduler);
     log = new LogReader(name, store, resources.logCache());
-    writer = new LogWriter(store, log, resources.storeProbe());
+    writer = new LogWriter(store, log, resources.storeProbe(), scheduler);
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
     probe = new HeadProbe(follower, scheduler);
@@ -89,6 +89,7 @@ public final class TableEngine implements TableService {
     checkpointer = new Checkpointer(follower, loader, parts, settings, this::commitRecord);
     commitLoop =
         new CommitLoop(
+            store,
             follower,
             probe,
             log,

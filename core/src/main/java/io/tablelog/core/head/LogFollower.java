@@ -36,12 +36,15 @@ public final class LogFollower {
   /** After this many damaged checkpoints, recovery replays the whole log. */
   private static final int MAXIMUM_FALLBACK_COUNT = 2;
 
+  private record PreparedState(TableState before, TableState after) {}
+
   private final ObjectStore store;
   private final LogReader log;
   private final StateLoader loader;
   private final RecentVersions recentVersions = new RecentVersions();
 
   private volatile @Nullable TableState state;
+  private volatile @Nullable PreparedState prepared;
   private CompletableFuture<Void> rebase = completedFuture(null);
   private CompletableFuture<Void> recovery = completedFuture(null);
 
@@ -69,13 +72,24 @@ public final class LogFollower {
     return recentVersions;
   }
 
+  /**
+   * Computes the state after {@code file} while that is being created, so that {@link
+   * #applyLogFile} takes no time between two creates. Nothing becomes visible.
+   */
+  public void prepareLogFile(LogFile file) {
+    TableState current = getState();
+    if (file.getSequence() == current.getSequence() + 1) {
+      prepared = new PreparedState(current, current.applyLogFile(file));
+    }
+  }
+
   /** Applies {@code file} if it is the next object. An object already applied is ignored. */
   public void applyLogFile(LogFile file) {
     synchronized (this) {
       if (file.getSequence() <= getState().getSequence()) {
         return;
       }
-      TableState next = getState().applyLogFile(file);
+      TableState next = computeNextState(file);
       recentVersions.addState(next, file.byteCount());
       state = next;
     }
@@ -175,6 +189,17 @@ public final class LogFollower {
                     ? loader.loadState(sequence)
                     : loader.replayLog(start.get(), sequence))
         .thenAccept(this::replaceIfNewer);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal state is too expensive to detect.
+  private TableState computeNextState(LogFile file) {
+    PreparedState candidate = prepared;
+    prepared = null;
+    return candidate != null
+            && candidate.before() == getState()
+            && candidate.after().position().checksum() == file.checksum()
+        ? candidate.after()
+        : getState().applyLogFile(file);
   }
 
   private void replaceIfNewer(TableState loaded) {

@@ -9,6 +9,7 @@ import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,7 @@ final class RoutedCall<R> {
   /** The parts of routing that differ between commits and reads. */
   interface Operation<R> {
     /** Sends the request to a server. */
-    CompletableFuture<R> sendToServer(
-        TableService server, List<String> unreachableServers, boolean acceptsRedirect);
+    CompletableFuture<R> sendToServer(TableService server, RedirectOptions options);
 
     /** Runs the request in this process. */
     CompletableFuture<R> sendDirectly(TableService engines);
@@ -34,8 +34,15 @@ final class RoutedCall<R> {
     boolean spillsOnOverload();
 
     /** Reports the server whose response won. */
-    void recordResponder(ServerMonitor server);
+    void recordResponder(ServerMonitor server, R response);
+
+    /** Returns whether {@code server} has completed other such requests within {@code period}. */
+    boolean isProgressing(ServerMonitor server, Duration period);
   }
+
+  /** What a server needs to decide on a redirect; see the fields of CommitRequest. */
+  record RedirectOptions(
+      List<String> unreachableServers, List<String> slowServers, boolean acceptsRedirect) {}
 
   private static final int MAX_REDIRECT_COUNT = 2;
   private static final Duration DIRECT_JITTER = Duration.ofMillis(100);
@@ -49,6 +56,7 @@ final class RoutedCall<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final List<ServerMonitor> pendingServers = new ArrayList<>(2);
   private final List<ServerMonitor> failedServers = new ArrayList<>(0);
+  private Scheduler.@Nullable Cancellable stallTimer;
   private int redirectCount;
   private boolean triedSecondLiveServer;
   private boolean sentDirectly;
@@ -74,10 +82,34 @@ final class RoutedCall<R> {
 
   CompletableFuture<R> startCall(Duration stallTimeout) {
     order.forEach(ServerMonitor::probeIfSuspected);
-    Scheduler.Cancellable stallTimer =
-        scheduler.scheduleTask(stallTimeout, this::trySecondLiveServer);
+    scheduleStallCheck(stallTimeout);
     failOver();
-    return result.whenComplete((response, failure) -> stallTimer.cancelTask());
+    return result.whenComplete((response, failure) -> cancelStallCheck());
+  }
+
+  private synchronized void scheduleStallCheck(Duration timeout) {
+    if (!result.isDone()) {
+      stallTimer = scheduler.scheduleTask(timeout, () -> checkStall(timeout));
+    }
+  }
+
+  private synchronized void cancelStallCheck() {
+    if (stallTimer != null) {
+      stallTimer.cancelTask();
+    }
+  }
+
+  /** A server that completes other requests is only busy, and a second one would not help. */
+  private void checkStall(Duration timeout) {
+    boolean progressing;
+    synchronized (this) {
+      progressing =
+          pendingServers.stream().anyMatch(server -> operation.isProgressing(server, timeout));
+    }
+    scheduleStallCheck(timeout.multipliedBy(2));
+    if (!progressing && hasLiveAttempt()) {
+      trySecondLiveServer();
+    }
   }
 
   private void failOver() {
@@ -121,8 +153,8 @@ final class RoutedCall<R> {
   }
 
   /**
-   * Covers a server that is cut off from storage. It happens once, because in an outage of storage
-   * every server would fail alike.
+   * Covers a server that is cut off from storage. No third one is tried, because in an outage of
+   * storage every server would fail alike.
    */
   @CanIgnoreReturnValue
   private boolean trySecondLiveServer() {
@@ -161,11 +193,12 @@ final class RoutedCall<R> {
 
   private void sendToServer(ServerMonitor server) {
     List<String> unreachable = new ArrayList<>(0);
+    List<String> slow = new ArrayList<>(0);
     boolean acceptsRedirect;
     synchronized (this) {
       for (ServerMonitor other : order) {
         if (!other.equals(server) && (!isEligible(other) || other.isDemoted())) {
-          unreachable.add(other.getAddress());
+          (other.isSuspected() ? unreachable : slow).add(other.getAddress());
         }
       }
       acceptsRedirect = redirectCount < MAX_REDIRECT_COUNT;
@@ -174,7 +207,10 @@ final class RoutedCall<R> {
     server.addWatcher(watcher);
     var unused =
         Futures.callOperation(
-                () -> operation.sendToServer(server.getConnection(), unreachable, acceptsRedirect))
+                () ->
+                    operation.sendToServer(
+                        server.getConnection(),
+                        new RedirectOptions(unreachable, slow, acceptsRedirect)))
             .whenComplete(
                 (response, failure) -> {
                   server.removeWatcher(watcher);
@@ -202,24 +238,34 @@ final class RoutedCall<R> {
               .forEach(ServerMonitor::demoteServer);
         }
       }
-      operation.recordResponder(server);
+      operation.recordResponder(server, response);
       result.complete(response);
     } else {
-      sendToServer(chooseRedirectTarget(server, redirectAddress));
+      chooseRedirectTarget(server, redirectAddress).ifPresent(this::sendToServer);
     }
   }
 
-  /** Returns the member at {@code address}, or else {@code source}, which must then commit. */
-  private synchronized ServerMonitor chooseRedirectTarget(ServerMonitor source, String address) {
+  /**
+   * Returns the member at {@code address}, or empty if it already has the request. If it is unknown
+   * or suspected, returns {@code source}, which must then commit.
+   */
+  private synchronized Optional<ServerMonitor> chooseRedirectTarget(
+      ServerMonitor source, String address) {
     for (ServerMonitor member : order) {
-      if (member.getAddress().equals(address) && isEligible(member)) {
+      if (member.getAddress().equals(address) && !member.equals(source) && !member.isSuspected()) {
+        pendingServers.remove(source);
+        if (pendingServers.contains(member)) {
+          triedSecondLiveServer = false;
+          return Optional.empty();
+        }
         redirectCount++;
-        pendingServers.set(pendingServers.indexOf(source), member);
-        return member;
+        failedServers.remove(member);
+        pendingServers.add(member);
+        return Optional.of(member);
       }
     }
     redirectCount = MAX_REDIRECT_COUNT;
-    return source;
+    return Optional.of(source);
   }
 
   private void handleFailure(ServerMonitor server, Throwable failure) {

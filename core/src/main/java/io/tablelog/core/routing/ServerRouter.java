@@ -16,6 +16,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -106,7 +107,7 @@ public final class ServerRouter {
               route.getCommitOrder(),
               directService,
               new CommitOperation(request, route, scheduler, scheduler.getNanoTime()))
-          .startCall(route.getStallTimeout().multipliedBy(staged ? STAGED_STALL_FACTOR : 1));
+          .startCall(route.getCommitStallTimeout().multipliedBy(staged ? STAGED_STALL_FACTOR : 1));
     }
 
     @Override
@@ -135,7 +136,7 @@ public final class ServerRouter {
       }
       CompletableFuture<R> response =
           new RoutedCall<>(scheduler, order, directService, new ReadOperation<>(call))
-              .startCall(route.getStallTimeout());
+              .startCall(route.getReadStallTimeout());
       if (isWarming) {
         route
             .getWarmingReads()
@@ -150,11 +151,12 @@ public final class ServerRouter {
       implements RoutedCall.Operation<CommitResponse> {
     @Override
     public CompletableFuture<CommitResponse> sendToServer(
-        TableService server, List<String> unreachableServers, boolean acceptsRedirect) {
+        TableService server, RoutedCall.RedirectOptions options) {
       return server.submitCommit(
           request.toBuilder()
-              .addAllUnreachableServers(unreachableServers)
-              .setAcceptsRedirect(acceptsRedirect)
+              .addAllUnreachableServers(options.unreachableServers())
+              .addAllSlowServers(options.slowServers())
+              .setAcceptsRedirect(options.acceptsRedirect())
               .build());
     }
 
@@ -175,9 +177,16 @@ public final class ServerRouter {
     }
 
     @Override
-    public void recordResponder(ServerMonitor server) {
-      route.setCommitter(server);
-      route.recordLatency(scheduler.getNanoTime() - startNanos);
+    public void recordResponder(ServerMonitor server, CommitResponse response) {
+      // A server that is cut off from storage still answers a repeated batch from memory.
+      if (!response.getAccepted().getDuplicate()) {
+        route.recordCommit(server, startNanos, scheduler.getNanoTime());
+      }
+    }
+
+    @Override
+    public boolean isProgressing(ServerMonitor server, Duration period) {
+      return route.hasCommittedSince(server, scheduler.getNanoTime() - period.toNanos());
     }
   }
 
@@ -185,7 +194,7 @@ public final class ServerRouter {
       implements RoutedCall.Operation<R> {
     @Override
     public CompletableFuture<R> sendToServer(
-        TableService server, List<String> unreachableServers, boolean acceptsRedirect) {
+        TableService server, RoutedCall.RedirectOptions options) {
       return call.apply(server);
     }
 
@@ -205,6 +214,11 @@ public final class ServerRouter {
     }
 
     @Override
-    public void recordResponder(ServerMonitor server) {}
+    public void recordResponder(ServerMonitor server, R response) {}
+
+    @Override
+    public boolean isProgressing(ServerMonitor server, Duration period) {
+      return false;
+    }
   }
 }

@@ -27,16 +27,22 @@ public final class HedgingObjectStore implements ObjectStore {
   /** 25 MB/s, about half of what one connection to S3 uploads. */
   private static final long NANOS_PER_BYTE = 40;
 
+  private static final double HEDGED_QUANTILE = 0.9;
   private static final int MAXIMUM_HEDGED_FILE_BYTE_COUNT = 4 << 20;
 
   private final ObjectStore store;
   private final Scheduler scheduler;
-  private final HedgeDelay readDelay = new HedgeDelay(Duration.ofMillis(100));
-  private final HedgeDelay writeDelay = new HedgeDelay(Duration.ofMillis(120));
+  private final HedgeDelay readDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(100));
+  private final HedgeDelay writeDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(120));
 
   public HedgingObjectStore(ObjectStore store, Scheduler scheduler) {
     this.store = store;
     this.scheduler = scheduler;
+  }
+
+  /** Returns the time that a request's body of {@code byteCount} bytes may add to its latency. */
+  public static Duration estimateTransferTime(int byteCount) {
+    return Duration.ofNanos(byteCount * NANOS_PER_BYTE);
   }
 
   @Override
@@ -134,8 +140,7 @@ public final class HedgingObjectStore implements ObjectStore {
 
   private <T> CompletableFuture<T> hedgeRequest(
       HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {
-    return new HedgedCall<>(scheduler, delay, Duration.ofNanos(byteCount * NANOS_PER_BYTE), request)
-        .startCall();
+    return new HedgedCall<>(scheduler, delay, estimateTransferTime(byteCount), request).startCall();
   }
 
   private static CreateResult requireKnown(String key, CreateResult result) {

@@ -81,9 +81,35 @@ class ServerRouterTest {
 
   @Test
   void staysOnASlowServerThatAnswersPings() {
-    servers.get(0).latency = Duration.ofMillis(1500);
-    assertThat(commitWithin(1600)).isEqualTo(0);
+    servers.get(0).latency = Duration.ofSeconds(5);
+    servers.get(1).redirectTo(addresses.get(0));
+    assertThat(commitWithin(5100)).isEqualTo(0);
+    assertThat(servers.get(0).commits).hasSize(1);
+    assertThat(servers.get(1).commits)
+        .hasSize(3)
+        .allSatisfy(
+            check -> assertThat(check.getSlowServersList()).containsExactly(addresses.get(0)));
+    assertThat(servers.get(2).commits).isEmpty();
+  }
+
+  @Test
+  void asksNoOtherServerWhileTheCommitterCompletesOtherCommits() {
+    servers.get(0).latency = Duration.ofSeconds(5);
+    CompletableFuture<CommitResponse> delayed = service.submitCommit(COMMIT);
+    servers.get(0).latency = Duration.ofMillis(60);
+    while (!delayed.isDone()) {
+      assertThat(commitWithin(200)).isEqualTo(0);
+    }
     assertThat(servers.get(1).commits).isEmpty();
+  }
+
+  @Test
+  void waitsForTheSecondServerWhenTheFirstRedirectsToIt() {
+    servers.get(0).latency = Duration.ofMillis(600);
+    servers.get(0).redirectTo(addresses.get(1));
+    servers.get(1).latency = Duration.ofMillis(300);
+    assertThat(commitWithin(850)).isEqualTo(1);
+    assertThat(servers).extracting(server -> server.commits.size()).containsExactly(1, 1, 0);
   }
 
   @Test
@@ -99,7 +125,7 @@ class ServerRouterTest {
   @Test
   void leavesAServerThatIsCutOffFromStorage() {
     servers.get(0).latency = Duration.ofHours(1);
-    assertThat(commitWithin(2500)).isEqualTo(1);
+    assertThat(commitWithin(600)).isEqualTo(1);
     assertThat(commitWithin(65)).isEqualTo(1);
     assertThat(
             List.of(readWithin(router.createService(), 65), readWithin(router.createService(), 65)))

@@ -1,0 +1,195 @@
+package io.tablelog.verification;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Comparators;
+import io.tablelog.client.Committed;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.StorageException;
+import io.tablelog.verification.CheckedTable.PreparedAppend;
+import io.tablelog.verification.SimulatedStorage.Request;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Latency bounds of a table whose server is busy, on virtual time. */
+class BusyServerTest extends ScenarioTest {
+  private final List<CompletableFuture<Void>> streams = new ArrayList<>();
+  private boolean streaming;
+  private Duration slowestCommit = Duration.ZERO;
+
+  @BeforeEach
+  void startServers() {
+    cluster.checkpointObjectCount = EngineSettings.createDefault().checkpointObjectCount();
+    cluster.startServer("server-0");
+    cluster.startServer("server-1");
+  }
+
+  /** The server is closer to the store, so the direct writer can never win a race. */
+  @Test
+  void commitsADirectWriterThatAlwaysLosesTheRace() {
+    Cluster.Client client = cluster.startClient("direct", false);
+    storage.extraLatency =
+        request -> request.node().equals(client.node()) ? Duration.ofMillis(60) : Duration.ZERO;
+    CheckedTable direct = loop.awaitResult(CheckedTable.loadTable(cluster, client));
+    appendRow(direct, "direct");
+    startStreams();
+    for (int batch = 0; batch < 5; batch++) {
+      CompletableFuture<Committed> result =
+          direct.appendRows(createBatchId(), createRows("direct"));
+      loop.runUntil(result::isDone, Duration.ofSeconds(10));
+      assertThat(result).isCompleted();
+    }
+    assertThat(stopStreams()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "x y", "5 -1", "999999 2000", "1 2 3"})
+  void ignoresAnInvalidYieldRequest(String content) {
+    storage
+        .objects
+        .putObject(StoredTable.PREFIX + "log_yield", content.getBytes(StandardCharsets.UTF_8))
+        .join();
+    startStreams();
+    loop.advanceTime(Duration.ofSeconds(5));
+    assertThat(stopStreams()).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void pausesOnceForAWriterThatHasGone() {
+    startStreams();
+    String request = model.getSequence() + " " + Long.MAX_VALUE;
+    storage
+        .objects
+        .putObject(StoredTable.PREFIX + "log_yield", request.getBytes(StandardCharsets.UTF_8))
+        .join();
+    loop.advanceTime(Duration.ofSeconds(5));
+    assertThat(slowestCommit).isBetween(Duration.ofMillis(400), Duration.ofSeconds(3));
+    slowestCommit = Duration.ZERO;
+    loop.advanceTime(Duration.ofSeconds(15));
+    assertThat(stopStreams()).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void leavesAServerThatIsCutOffFromStorageWithinASecond() {
+    startStreams();
+    Node committer = findCommitter();
+    committer.cutOffFromStorage = true;
+    // As the standby's polling does.
+    cluster
+        .servers
+        .values()
+        .forEach(
+            server -> {
+              var unused = server.engines().getEngine(Cluster.TABLE).prepareTakeover();
+            });
+    loop.advanceTime(Duration.ofSeconds(5));
+    assertThat(findCommitter()).isNotEqualTo(committer);
+    committer.cutOffFromStorage = false;
+    assertThat(stopStreams()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void keepsOneCommitterAfterAnOutage() {
+    startStreams();
+    storage.unavailable = true;
+    loop.advanceTime(Duration.ofSeconds(20));
+    storage.unavailable = false;
+    loop.advanceTime(Duration.ofSeconds(6));
+    List<Node> writers = recordLogWriters(Duration.ofSeconds(3));
+    assertThat(writers).isNotEmpty().containsOnly(writers.get(0));
+    assertThat(stopStreams()).isLessThan(Duration.ofSeconds(26));
+  }
+
+  @Test
+  void writesARepeatedBurstAsOneObject() {
+    List<CheckedTable> writers = Stream.generate(this::openTable).limit(100).toList();
+    commitBurst(writers);
+    assertThat(List.of(commitBurst(writers), commitBurst(writers), commitBurst(writers)))
+        .containsOnly(1L);
+  }
+
+  @Test
+  void acknowledgesAnObjectWhoseCreateIsNeverAnswered() {
+    CheckedTable writer = openTable();
+    appendRow(writer, "a");
+    storage.deliveryPolicy =
+        request -> request.createsLogObject() ? Delivery.LOST_RESPONSE : Delivery.NORMAL;
+    assertThat(appendRow(writer, "a").duplicate()).isFalse();
+  }
+
+  /** Returns the number of log objects that simultaneous commits of all writers take. */
+  private long commitBurst(List<CheckedTable> writers) {
+    List<PreparedAppend> appends =
+        loop.awaitResult(
+            Futures.collectResults(
+                writers.stream().map(writer -> writer.prepareAppend(createRows("a"))).toList()));
+    loop.advanceTime(Duration.ofSeconds(5));
+    long sequence = model.getSequence();
+    loop.awaitResult(
+        Futures.collectResults(
+            appends.stream().map(append -> append.commitBatch(createBatchId())).toList()));
+    return model.getSequence() - sequence;
+  }
+
+  private Node findCommitter() {
+    List<Node> writers = recordLogWriters(Duration.ofMillis(500));
+    return writers.get(writers.size() - 1);
+  }
+
+  private List<Node> recordLogWriters(Duration duration) {
+    List<Request> requests = new ArrayList<>();
+    storage.deliveryPolicy =
+        request -> {
+          requests.add(request);
+          return Delivery.NORMAL;
+        };
+    loop.advanceTime(duration);
+    return requests.stream().filter(Request::createsLogObject).map(Request::node).toList();
+  }
+
+  /** Starts enough writers that the server's queue is never empty. */
+  private void startStreams() {
+    streaming = true;
+    for (CheckedTable writer : Stream.generate(this::openTable).limit(16).toList()) {
+      streams.add(
+          Futures.repeatStep(
+              () ->
+                  Futures.recoverFailure(
+                      writer.prepareAppend(createRows("stream")).thenCompose(this::commitTimed),
+                      StorageException.class,
+                      failedUpload -> completedFuture(streaming))));
+    }
+    loop.advanceTime(Duration.ofSeconds(2));
+    slowestCommit = Duration.ZERO;
+  }
+
+  private CompletableFuture<Boolean> commitTimed(PreparedAppend append) {
+    Instant start = loop.getTrueTime();
+    return append
+        .commitBatch(createBatchId())
+        .thenApply(
+            committed -> {
+              slowestCommit =
+                  Comparators.max(slowestCommit, Duration.between(start, loop.getTrueTime()));
+              return streaming;
+            });
+  }
+
+  /** Returns the latency of the slowest commit. */
+  private Duration stopStreams() {
+    streaming = false;
+    loop.awaitResult(Futures.collectResults(streams));
+    return slowestCommit;
+  }
+}
