@@ -416,6 +416,20 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
+  void deletesWhatExpiresDuringTheLeaseGrace() {
+    createGarbage();
+    CompletableFuture<CleanupResult> pass = startClient().runCleanup(NO_RETENTION);
+    loop.advanceTime(Duration.ofSeconds(3));
+    DataFile file = appendAndClose("c");
+    deleteRows("c");
+    loop.advanceTime(Duration.ofSeconds(8));
+
+    assertThat(hasObject(file)).isFalse();
+    assertThat(pass).isNotDone();
+    loop.awaitResult(pass);
+  }
+
+  @Test
   void stopsAtAnUnreadableFileList() {
     cluster.partByteCount = 128;
     appendAndClose("a");

@@ -1,34 +1,44 @@
 package io.tablelog.core.cleanup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * One cleanup pass over one table. It commits each decision before it deletes anything, and keeps
  * its progress in the log, so passes may run concurrently, pause or be killed at any point.
  */
 public final class Cleaner {
+  private static final Duration VERSION_SWEEP_INTERVAL = Duration.ofSeconds(5);
+
+  /** A finished sweep of versions, and the full sweep of the same snapshot. */
+  private record VersionSweep(Retention retention, FullSweep fullSweep) {}
+
   private final CleanupContext context;
   private final TableEngine engine;
+  private final Retention initialRetention;
 
-  private Cleaner(CleanupContext context) {
+  private Cleaner(CleanupContext context, Retention initialRetention) {
+    this.initialRetention = initialRetention;
     this.context = context;
     this.engine = context.engine();
   }
 
   /**
    * Runs a pass. If a lease has timed out, the pass lasts at least for the lease grace. A pass that
-   * finds nothing to do writes nothing. The future fails, without further deletions, if storage is
+   * finds nothing to do writes nothing. The future fails, and starts no further step, if storage is
    * unavailable, if required metadata is unreadable, or with {@link ClockSkewException}.
    *
    * @param engine reads the table
@@ -41,15 +51,15 @@ public final class Cleaner {
       Scheduler scheduler,
       CleanupOptions options) {
     ObjectDeleter deleter = new ObjectDeleter(engine.getStore(), options.dryRun());
-    Cleaner cleaner =
-        new Cleaner(new CleanupContext(engine, committer, tableName, scheduler, options, deleter));
+    CleanupContext context =
+        new CleanupContext(engine, committer, tableName, scheduler, options, deleter);
     return engine
         .confirmHead()
         .thenCompose(
             state ->
                 state.getVersion() == 0
                     ? completedFuture(deleter.createResult(0, 0))
-                    : cleaner.cleanTable(state));
+                    : new Cleaner(context, state.getHeader().getRetention()).cleanTable(state));
   }
 
   private CompletableFuture<CleanupResult> cleanTable(TableState state) {
@@ -60,29 +70,36 @@ public final class Cleaner {
         new LeaseExpiry(context, clock).expireLeases(state.getLeases().values());
     CompletableFuture<Retention> retention;
     if (context.options().dryRun()) {
-      retention = expiry.thenCompose(expired -> collectGarbage(state, clock, expired));
+      retention =
+          expiry
+              .thenCompose(expired -> advanceRetention(state, clock, expired))
+              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry));
     } else {
       // The garbage that is ready does not wait for the lease grace.
       retention =
-          collectGarbage(state, clock, List.of())
+          advanceRetention(state, clock, List.of())
+              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry))
               .thenCombine(expiry, (first, expired) -> first)
               .thenCompose(
                   first ->
-                      expiry.join().isEmpty() ? completedFuture(first) : collectGarbageAtHead());
+                      expiry.join().isEmpty()
+                          ? completedFuture(first)
+                          : advanceRetentionAtHead()
+                              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry)));
     }
     return retention.thenApply(
         retained -> context.deleter().createResult(retained.getVersion(), expiry.join().size()));
   }
 
-  private CompletableFuture<Retention> collectGarbageAtHead() {
+  private CompletableFuture<CleanupSnapshot> advanceRetentionAtHead() {
     return engine
         .confirmHead()
         .thenCompose(
             state ->
-                collectGarbage(state, new StoreClock(context, state.getSequence()), List.of()));
+                advanceRetention(state, new StoreClock(context, state.getSequence()), List.of()));
   }
 
-  private CompletableFuture<Retention> collectGarbage(
+  private CompletableFuture<CleanupSnapshot> advanceRetention(
       TableState state, StoreClock clock, List<Lease> assumedClosedLeases) {
     Duration period = context.options().resolveRetention(state.getHeader().getDefinition());
     List<Lease> openLeases =
@@ -97,11 +114,7 @@ public final class Cleaner {
                 decision.isEmpty() || context.options().dryRun()
                     ? completedFuture(
                         new CleanupSnapshot(state, decision.orElse(current), assumedClosedLeases))
-                    : commitRetention(decision.get()))
-        .thenCompose(
-            snapshot ->
-                deleteGarbage(snapshot, !snapshot.retention().equals(current))
-                    .thenApply(unused -> snapshot.retention()));
+                    : commitRetention(decision.get()));
   }
 
   /**
@@ -114,19 +127,57 @@ public final class Cleaner {
         .thenCompose(accepted -> CleanupSnapshot.readHead(engine));
   }
 
-  /** The two sweeps keep separate progress, so slow listings do not delay the deletion of files. */
-  private CompletableFuture<Void> deleteGarbage(CleanupSnapshot snapshot, boolean hasAdvanced) {
+  /**
+   * Runs the two sweeps, which keep separate progress. While leases are being listed or {@code
+   * expiry} waits, later sweeps of versions delete what expires meanwhile.
+   */
+  private CompletableFuture<Retention> deleteGarbage(
+      CleanupSnapshot snapshot, CompletableFuture<?> expiry) {
+    CompletableFuture<Void> leaseSweep = new ClosedLeaseSweep(context, snapshot).sweepLeases();
+    CompletableFuture<Void> leaseWork = CompletableFuture.allOf(leaseSweep, expiry);
+    AtomicReference<VersionSweep> last = new AtomicReference<>();
+    return sweepVersions(snapshot)
+        .thenAccept(last::set)
+        .thenCompose(unused -> Futures.repeatStep(() -> repeatVersionSweep(leaseWork, last)))
+        .runAfterBoth(leaseSweep, () -> {})
+        .thenCompose(unused -> finishSweep(requireNonNull(last.get())));
+  }
+
+  /** Yields false without a sweep if {@code leaseWork} ends within the interval. */
+  private CompletableFuture<Boolean> repeatVersionSweep(
+      CompletableFuture<Void> leaseWork, AtomicReference<VersionSweep> last) {
+    CompletableFuture<Boolean> isDue = leaseWork.handle((unused, failure) -> false);
+    if (isDue.isDone() || context.options().dryRun()) {
+      return completedFuture(false);
+    }
+    Scheduler.Cancellable timer =
+        context.scheduler().scheduleTask(VERSION_SWEEP_INTERVAL, () -> isDue.complete(true));
+    return isDue.thenCompose(
+        due -> {
+          timer.cancelTask();
+          return due
+              ? advanceRetentionAtHead()
+                  .thenCompose(this::sweepVersions)
+                  .thenAccept(last::set)
+                  .thenApply(unused -> true)
+              : completedFuture(false);
+        });
+  }
+
+  private CompletableFuture<VersionSweep> sweepVersions(CleanupSnapshot snapshot) {
     FullSweep fullSweep = new FullSweep(context, snapshot);
-    return new ClosedLeaseSweep(context, snapshot)
-        .sweepLeases()
-        .runAfterBoth(
-            new ExpiredVersionSweep(context, snapshot, fullSweep).sweepVersions(), () -> {})
-        .thenCompose(
-            unused -> {
-              if (context.options().fullSweep()) {
-                return fullSweep.sweepAll();
-              }
-              return hasAdvanced ? fullSweep.sweepIfDue() : completedFuture(null);
-            });
+    return new ExpiredVersionSweep(context, snapshot, fullSweep)
+        .sweepVersions()
+        .thenApply(unused -> new VersionSweep(snapshot.retention(), fullSweep));
+  }
+
+  private CompletableFuture<Retention> finishSweep(VersionSweep sweep) {
+    CompletableFuture<Void> fullSweep = completedFuture(null);
+    if (context.options().fullSweep()) {
+      fullSweep = sweep.fullSweep().sweepAll();
+    } else if (!sweep.retention().equals(initialRetention)) {
+      fullSweep = sweep.fullSweep().sweepIfDue();
+    }
+    return fullSweep.thenApply(unused -> sweep.retention());
   }
 }
