@@ -4,19 +4,17 @@ import io.tablelog.storage.StorageException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.http.Header;
-import org.apache.http.HttpResponse;
+import software.amazon.awssdk.http.SdkHttpResponse;
 
 /**
  * A complete response with any status.
  *
  * @param requestName the method and the location, for error messages
  */
-record S3Response(String requestName, HttpResponse http, byte[] body) {
+record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
   // An XML parser would add its initialization time to every cold start, because opening a table
   // ends with a NoSuchKey response.
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([^<]*)</Code>");
@@ -34,11 +32,7 @@ record S3Response(String requestName, HttpResponse http, byte[] body) {
       Set.of("AccessDenied", "AllAccessDisabled", "NoSuchBucket", "InvalidPart", "EntityTooSmall");
 
   int getStatus() {
-    return http.getStatusLine().getStatusCode();
-  }
-
-  boolean isSuccessful() {
-    return getStatus() / 100 == 2;
+    return http.statusCode();
   }
 
   /** Returns whether the key is absent. A 404 for a missing bucket or from a proxy is an error. */
@@ -53,7 +47,7 @@ record S3Response(String requestName, HttpResponse http, byte[] body) {
 
   /** Returns whether a later attempt may not get this response's error. */
   boolean isTransientError() {
-    return !isSuccessful()
+    return !http.isSuccessful()
         && ((getStatus() >= 500 && getStatus() != 501)
             || TRANSIENT_CLIENT_STATUSES.contains(getStatus())
             || TRANSIENT_CLIENT_CODES.contains(findInBody(ERROR_CODE)));
@@ -61,7 +55,7 @@ record S3Response(String requestName, HttpResponse http, byte[] body) {
 
   /** Returns this response if its status is 2xx, and otherwise throws a classified exception. */
   S3Response requireSuccess() {
-    if (!isSuccessful()) {
+    if (!http.isSuccessful()) {
       throw new StorageException(describeError(), isTransientError());
     }
     return this;
@@ -85,28 +79,21 @@ record S3Response(String requestName, HttpResponse http, byte[] body) {
             .formatted(requestName, getStatus(), findInBody(ERROR_CODE), findInBody(ERROR_MESSAGE))
             .strip();
     // A request to the wrong region gets 301 or 400, and the response to a HEAD has no body.
-    return findHeader("x-amz-bucket-region")
+    return http.firstMatchingHeader("x-amz-bucket-region")
         .filter(region -> getStatus() == 301 || getStatus() == 400)
         .map(region -> text + " (the bucket requires AWS_REGION=" + region + ")")
         .orElse(text);
   }
 
   String requireHeader(String name) {
-    return findHeader(name)
+    return http.firstMatchingHeader(name)
         .orElseThrow(
             () -> new StorageException(requestName + " returned no " + name + " header", false));
   }
 
   Instant getLastModified() {
-    return parseDate(requireHeader("Last-Modified"));
-  }
-
-  static Instant parseDate(String text) {
-    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from);
-  }
-
-  private Optional<String> findHeader(String name) {
-    return Optional.ofNullable(http.getFirstHeader(name)).map(Header::getValue);
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+        requireHeader("Last-Modified"), Instant::from);
   }
 
   private String findInBody(Pattern pattern) {

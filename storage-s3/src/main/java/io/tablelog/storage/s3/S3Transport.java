@@ -2,43 +2,50 @@ package io.tablelog.storage.s3;
 
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.s3.EndpointBalancer.Endpoint;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.URI;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.apache.http.HttpEntity;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.http.NoHttpResponseException;
-import org.apache.http.client.methods.CloseableHttpResponse;
-import org.jspecify.annotations.Nullable;
+import org.apache.http.conn.socket.PlainConnectionSocketFactory;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.regions.PartitionMetadata;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Signs and sends single blocking requests to one bucket, with the AWS SDK's credential providers.
- * It bypasses the SDK's clients, whose initialization would be most of a cold start
- * (journal/s3-client.md and journal/cold-start.md).
+ * Signs and sends single blocking requests to one bucket, with the AWS SDK's signer, credential
+ * providers and HTTP client. It bypasses the generated {@code S3Client}, whose initialization more
+ * than doubles the time to the first response (journal/s3-client.md).
  */
 final class S3Transport implements AutoCloseable {
-  private static final int IDLE_CHECK_PERIOD_SECONDS = 2;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Amazon S3 closes a connection after about 20 idle seconds. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
+
   private static final int MIN_UPLOAD_BYTES_PER_MILLI = 1024;
   private static final int MAX_SEND_ATTEMPTS = 3;
-  private static final int MAX_PREALLOCATED_BYTE_COUNT = 64 << 20;
 
   /** Consumes the body of a successful response, and returns the bytes to keep in memory. */
   interface BodyReader {
@@ -48,10 +55,16 @@ final class S3Transport implements AutoCloseable {
   private final S3Settings settings;
   private final String bucket;
   private final EndpointBalancer balancer;
-  private final RequestSigner signer;
-  private final CompletableFuture<HttpConnections> connections;
+  private final SdkHttpClient httpClient;
+  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final ScheduledThreadPoolExecutor timeoutScheduler =
-      new ScheduledThreadPoolExecutor(1, task -> createDaemon(task, "tablelog-s3-timeout"));
+      new ScheduledThreadPoolExecutor(
+          1,
+          task -> {
+            Thread thread = new Thread(task, "tablelog-s3-timeout");
+            thread.setDaemon(true);
+            return thread;
+          });
   private volatile Optional<String> lastFailure = Optional.empty();
 
   S3Transport(S3Settings settings, String bucket, int maxConnectionCount) {
@@ -59,36 +72,36 @@ final class S3Transport implements AutoCloseable {
     this.bucket = bucket;
     List<URI> bucketUris = resolveBucketUris(settings, bucket);
     this.balancer = new EndpointBalancer(bucketUris, System::nanoTime);
-    this.signer = new RequestSigner(settings.region());
-    // A JVM's first client and first signature are slow, so they overlap the caller's own start.
-    this.connections =
-        CompletableFuture.supplyAsync(
-            () -> createConnections(bucketUris, maxConnectionCount),
-            task -> createDaemon(task, "tablelog-s3-start").start());
+    warmUpSigner(bucketUris.get(0));
+    ApacheHttpClient.Builder builder =
+        ApacheHttpClient.builder()
+            .maxConnections(maxConnectionCount)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .socketTimeout(settings.requestTimeout())
+            .connectionMaxIdleTime(MAX_IDLE_TIME)
+            .expectContinueEnabled(false);
+    if (bucketUris.stream().allMatch(uri -> "http".equals(uri.getScheme()))) {
+      // Avoids the initialization of TLS, which these endpoints do not use.
+      builder.socketFactory(PlainConnectionSocketFactory.INSTANCE);
+    }
+    this.httpClient = builder.build();
     timeoutScheduler.setRemoveOnCancelPolicy(true);
-    timeoutScheduler.execute(() -> warmUpSigner(bucketUris.get(0)));
   }
 
   S3Response sendRequest(S3Request request) {
-    return sendRequest(request, null);
+    return sendRequest(request, InputStream::readAllBytes);
   }
 
   /** Sends {@code request}, a write at most once. A network error gives a retryable exception. */
-  S3Response sendRequest(S3Request request, @Nullable BodyReader bodyReader) {
-    String requestName = request.method() + " s3://" + bucket + "/" + request.key();
+  S3Response sendRequest(S3Request request, BodyReader bodyReader) {
+    String requestName = request.http().method() + " s3://" + bucket + "/" + request.key();
     AwsCredentialsIdentity credentials = resolveCredentials();
     for (int attempt = 1; ; attempt++) {
       Endpoint endpoint = balancer.acquireEndpoint();
       boolean responded = false;
       try {
-        URI bucketUri = endpoint.getBucketUri();
-        Map<String, String> headers =
-            signer.signRequest(request, bucketUri, credentials, Instant.now());
-        HttpCall call = HttpCall.create(request, bucketUri.getRawPath(), headers);
-        S3Response response;
-        try (CloseableHttpResponse http = executeCall(bucketUri, call, request.body().length)) {
-          response = readResponse(requestName, http, bodyReader);
-        }
+        SdkHttpRequest signed = signRequest(request, endpoint.getBucketUri(), credentials);
+        S3Response response = executeRequest(requestName, signed, request, bodyReader);
         responded = true;
         lastFailure =
             response.isTransientError() ? Optional.of(response.describeError()) : Optional.empty();
@@ -117,7 +130,7 @@ final class S3Transport implements AutoCloseable {
   @Override
   public void close() {
     timeoutScheduler.shutdownNow();
-    var unused = connections.thenAccept(HttpConnections::close);
+    httpClient.close();
   }
 
   /**
@@ -125,7 +138,7 @@ final class S3Transport implements AutoCloseable {
    * a pooled connection, which is no sign of a fault.
    */
   private static boolean canResend(S3Request request, Exception failure) {
-    SdkHttpMethod method = request.method();
+    SdkHttpMethod method = request.http().method();
     boolean connectionClosed =
         failure instanceof NoHttpResponseException
             || (failure instanceof SocketException && failure.toString().contains("reset"));
@@ -133,88 +146,63 @@ final class S3Transport implements AutoCloseable {
         || (connectionClosed && (method == SdkHttpMethod.GET || method == SdkHttpMethod.HEAD));
   }
 
-  private CloseableHttpResponse executeCall(URI bucketUri, HttpCall call, int bodyByteCount)
+  private S3Response executeRequest(
+      String requestName, SdkHttpRequest signed, S3Request request, BodyReader bodyReader)
       throws IOException {
-    HttpConnections client = awaitConnections();
+    ExecutableHttpRequest call =
+        httpClient.prepareRequest(
+            HttpExecuteRequest.builder()
+                .request(signed)
+                .contentStreamProvider(request.createBodyProvider())
+                .build());
     // The socket timeout covers reads only; a write to a paused peer would block forever.
     long timeoutMillis =
-        settings.requestTimeout().toMillis() + bodyByteCount / MIN_UPLOAD_BYTES_PER_MILLI;
+        settings.requestTimeout().toMillis() + request.body().length / MIN_UPLOAD_BYTES_PER_MILLI;
+    AtomicBoolean timedOut = new AtomicBoolean();
     Future<?> abortTask =
-        timeoutScheduler.schedule(call::abort, timeoutMillis, TimeUnit.MILLISECONDS);
+        timeoutScheduler.schedule(
+            () -> {
+              timedOut.set(true);
+              call.abort();
+            },
+            timeoutMillis,
+            TimeUnit.MILLISECONDS);
+    HttpExecuteResponse response;
     try {
-      return client.executeCall(bucketUri, call);
+      response = call.call();
     } catch (IOException e) {
       // An aborted call reports only a closed socket.
-      throw call.isAborted()
+      throw timedOut.get()
           ? new IOException("The request timed out after " + timeoutMillis + " ms", e)
           : e;
     } finally {
       abortTask.cancel(false);
     }
-  }
-
-  private S3Response readResponse(
-      String requestName, CloseableHttpResponse http, @Nullable BodyReader bodyReader)
-      throws IOException {
-    S3Response empty = new S3Response(requestName, http, new byte[0]);
-    HttpEntity entity = http.getEntity();
-    // MinIO closes the connection after a 412 without announcing it, so the body stays unread and
-    // the connection is discarded. For Amazon S3, that would add a TLS handshake to each lost race.
-    if (entity == null || (empty.getStatus() == 412 && !settings.endpoints().isEmpty())) {
-      return empty;
+    if (response.httpResponse().statusCode() == 412 && !settings.endpoints().isEmpty()) {
+      // MinIO closes the connection after this status without announcing it. Amazon S3 does
+      // not, and a new connection to it would cost a TLS handshake after each lost race.
+      call.abort();
+      return new S3Response(requestName, response.httpResponse(), new byte[0]);
     }
-    try (InputStream body = entity.getContent()) {
-      return new S3Response(
-          requestName,
-          http,
-          bodyReader != null && empty.isSuccessful()
-              ? bodyReader.readBody(body)
-              : readBytes(body, entity.getContentLength()));
+    try (InputStream body =
+        response
+            .responseBody()
+            .map(InputStream.class::cast)
+            .orElseGet(InputStream::nullInputStream)) {
+      byte[] bytes =
+          response.httpResponse().isSuccessful() ? bodyReader.readBody(body) : body.readAllBytes();
+      return new S3Response(requestName, response.httpResponse(), bytes);
     }
   }
 
-  /** A body that ends before {@code byteCount} makes the stream throw. */
-  private static byte[] readBytes(InputStream body, long byteCount) throws IOException {
-    if (byteCount < 0 || byteCount > MAX_PREALLOCATED_BYTE_COUNT) {
-      return body.readAllBytes();
-    }
-    byte[] bytes = new byte[(int) byteCount];
-    new DataInputStream(body).readFully(bytes);
-    return bytes;
-  }
-
-  private HttpConnections createConnections(List<URI> bucketUris, int maxConnectionCount) {
-    HttpConnections created =
-        new HttpConnections(bucketUris, settings.requestTimeout(), maxConnectionCount);
-    var unused =
-        timeoutScheduler.scheduleWithFixedDelay(
-            created::closeIdleConnections,
-            IDLE_CHECK_PERIOD_SECONDS,
-            IDLE_CHECK_PERIOD_SECONDS,
-            TimeUnit.SECONDS);
-    return created;
-  }
-
-  private HttpConnections awaitConnections() {
-    try {
-      return connections.join();
-    } catch (CompletionException e) {
-      throw new StorageException("Cannot create the HTTP client: " + e.getCause(), false, e);
-    }
-  }
-
-  /** Signs a request that is never sent, and parses a date, to initialize the JDK's classes. */
+  /**
+   * Signs a request that is never sent. A JVM's first signature initializes its cryptography, which
+   * can overlap the construction of the HTTP client.
+   */
   private void warmUpSigner(URI bucketUri) {
     S3Request request = new S3Request(SdkHttpMethod.GET, "unused");
-    AwsCredentialsIdentity credentials = AwsCredentialsIdentity.create("unused", "unused");
-    var unusedHeaders = signer.signRequest(request, bucketUri, credentials, Instant.EPOCH);
-    var unusedDate = S3Response.parseDate("Thu, 01 Jan 1970 00:00:00 GMT");
-  }
-
-  private static Thread createDaemon(Runnable task, String name) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    return thread;
+    timeoutScheduler.execute(
+        () -> signRequest(request, bucketUri, AwsCredentialsIdentity.create("unused", "unused")));
   }
 
   private AwsCredentialsIdentity resolveCredentials() {
@@ -229,11 +217,34 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
+  private SdkHttpRequest signRequest(
+      S3Request request, URI bucketUri, AwsCredentialsIdentity credentials) {
+    SdkHttpRequest unsigned =
+        request
+            .http()
+            .protocol(bucketUri.getScheme())
+            .host(bucketUri.getHost())
+            .port(bucketUri.getPort())
+            .encodedPath(
+                bucketUri.getRawPath() + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(request.key()))
+            .build();
+    return signer
+        .sign(
+            SignRequest.builder(credentials)
+                .request(unsigned)
+                .payload(request.createBodyProvider())
+                .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                .putProperty(AwsV4HttpSigner.REGION_NAME, settings.region())
+                .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                .build())
+        .request();
+  }
+
   static List<URI> resolveBucketUris(S3Settings settings, String bucket) {
     if (!settings.endpoints().isEmpty()) {
       return settings.endpoints().stream()
-          .map(URI::toString)
-          .map(endpoint -> URI.create(endpoint + (endpoint.endsWith("/") ? "" : "/") + bucket))
+          .map(endpoint -> URI.create(SdkHttpUtils.appendUri(endpoint.toString(), bucket)))
           .toList();
     }
     String host =
