@@ -2,7 +2,7 @@
 """Runs `tablelog bench` on Linux with each server on its own cores, and prints a short summary.
 
 The heaps are touched in advance, so that the run does not measure page faults. Arguments that this
-script does not know are passed to `bench`.
+script does not know are passed to `bench`. `cores` is the servers' use, then the generator's.
 """
 
 import argparse
@@ -14,10 +14,12 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.request
 from pathlib import Path
 
-# The load starts about this long after the log line that announces it.
-START_DELAY_S = 4
+# After the log line that announces the load, the clients connect, and then a fixed delay passes.
+CONNECT_S_PER_CLIENT = 0.00036
+START_DELAY_S = 2.5
 
 
 def parse_cores(text):
@@ -68,6 +70,8 @@ def start_bench(arguments, bench_arguments, workload):
     (directory / "workload.json").write_text(json.dumps(workload))
     server_options = [
         f"-XX:ActiveProcessorCount={len(arguments.server_cores[0])}",
+        "-XX:CICompilerCount=4",
+        f"-Xlog:gc:file={directory.resolve()}/gc-%p.log",
         *"-Xms4g -Xmx4g -XX:+UseG1GC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch".split(),
     ]
     server_count = len(arguments.server_cores)
@@ -86,12 +90,19 @@ def start_bench(arguments, bench_arguments, workload):
         return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
 
-def measure_cores(process_ids, start_time, window):
-    """Returns the mean number of cores that each process used during `window`."""
+def count_gets(cluster_directory):
+    port = json.loads((cluster_directory / "cluster.json").read_text())["nodes"][0]["port"]
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/_admin/status", timeout=30) as response:
+        return json.load(response)["requestCounts"]["GET"]
+
+
+def measure_rates(cluster_directory, process_ids, start_time, window):
+    """Returns the GETs per second during `window`, then the cores that each process used."""
     samples = []
     for offset_s in window:
         time.sleep(max(0, start_time + offset_s - time.monotonic()))
-        samples.append([read_cpu_seconds(process_id) for process_id in process_ids])
+        cpu_seconds = [read_cpu_seconds(process_id) for process_id in process_ids]
+        samples.append([count_gets(cluster_directory), *cpu_seconds])
     return [(after - before) / (window[1] - window[0]) for before, after in zip(*samples)]
 
 
@@ -99,7 +110,7 @@ def format_latency(summary):
     return f"{summary['p50_ms']}/{summary['p99_ms']}"
 
 
-def summarize_run(directory, window, duration_s):
+def summarize_run(directory, window):
     """Returns p50/p99 by client group, and the plans that finished each second in `window`."""
     with open(directory / "series.csv", newline="") as series_file:
         finished_count = sum(
@@ -112,7 +123,6 @@ def summarize_run(directory, window, duration_s):
         *(f"{group['kind']}={format_latency(group['latency'])}" for group in report["groups"]),
         f"plans/s={finished_count / (window[1] - window[0]):.0f}",
         f"get={format_latency(report['storage_get'])}",
-        f"gets/s={report['storage_request_counts']['GET'] / duration_s:.0f}",
         f"violations={report['violation_count']}",
     ]
 
@@ -129,19 +139,24 @@ def run_measurement(arguments, bench_arguments):
             if bench.poll() is not None:
                 raise SystemExit(f"bench ended before the load started: {log_text[-300:]}")
             time.sleep(0.1)
-        start_time = time.monotonic() + START_DELAY_S
+        client_count = sum(group["count"] for group in workload["tables"][0]["dashboards"])
+        delay_s = START_DELAY_S + client_count * CONNECT_S_PER_CLIENT
+        start_time = time.monotonic() + delay_s
         server_ids = [
             child
             for child in list_children(bench.pid)
             if "server" in read_if_present(f"/proc/{child}/cmdline").split("\0")
         ]
         pin_arguments = (server_ids, arguments.server_cores)
-        threading.Timer(arguments.pin_after, pin_servers, pin_arguments).start()
-        generator, *servers = measure_cores([bench.pid, *server_ids], start_time, arguments.window)
-        fields = [f"server_cores={sum(servers):.2f}", f"generator_cores={generator:.2f}"]
+        pin_delay_s = delay_s + arguments.pin_after if arguments.pin_after else 0
+        threading.Timer(pin_delay_s, pin_servers, pin_arguments).start()
+        get_rate, generator, *servers = measure_rates(
+            directory / "cluster", [bench.pid, *server_ids], start_time, arguments.window
+        )
+        fields = [f"cores={sum(servers):.2f}+{generator:.2f}", f"gets/s={get_rate:.0f}"]
         try:
             bench.wait(start_time + workload["duration_s"] + arguments.timeout - time.monotonic())
-            fields += summarize_run(directory, arguments.window, workload["duration_s"])
+            fields += summarize_run(directory, arguments.window)
         except (subprocess.TimeoutExpired, FileNotFoundError):
             fields.append("no report")
         print(directory.name, *fields)
