@@ -55,7 +55,7 @@ public record StorageNodeSettings(
   public static List<StorageNodeSettings> createLocalCluster(
       int nodeCount, Path directory, LatencyProfile profile, List<String> buckets) {
     checkArgument(nodeCount > 0, "nodeCount is %s; expected at least 1", nodeCount);
-    List<URI> endpoints = FreePorts.findEndpoints(nodeCount);
+    List<URI> endpoints = FreePorts.reserveEndpoints(nodeCount);
     return IntStream.range(0, nodeCount)
         .mapToObj(
             index ->

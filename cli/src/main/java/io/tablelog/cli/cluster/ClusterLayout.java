@@ -3,9 +3,6 @@ package io.tablelog.cli.cluster;
 import io.tablelog.cli.framework.Json;
 import io.tablelog.simulator.FreePorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +28,10 @@ record ClusterLayout(ClusterSettings settings, List<Node> nodes) {
       return role == NodeRole.STORAGE ? formatHttpEndpoint() : HOST + ":" + port;
     }
 
+    boolean reservePorts() {
+      return FreePorts.reserveFormerPort(port) && FreePorts.reserveFormerPort(httpPort);
+    }
+
     String formatHttpEndpoint() {
       return "http://" + HOST + ":" + httpPort;
     }
@@ -38,7 +39,7 @@ record ClusterLayout(ClusterSettings settings, List<Node> nodes) {
 
   static ClusterLayout allocateLayout(ClusterSettings settings) {
     Iterator<URI> endpoints =
-        FreePorts.findEndpoints(settings.storageNodeCount() + 2 * settings.tableServerCount())
+        FreePorts.reserveEndpoints(settings.storageNodeCount() + 2 * settings.tableServerCount())
             .iterator();
     List<Node> nodes = new ArrayList<>();
     for (int index = 0; index < settings.storageNodeCount(); index++) {
@@ -74,22 +75,8 @@ record ClusterLayout(ClusterSettings settings, List<Node> nodes) {
     return listEndpoints(NodeRole.STORAGE).stream().map(URI::create).toList();
   }
 
-  boolean areAllPortsFree() throws IOException {
-    for (Node node : nodes) {
-      if (!isPortFree(node.port()) || !isPortFree(node.httpPort())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns whether no process listens on {@code port}. */
-  static boolean isPortFree(int port) throws IOException {
-    try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(HOST, port));
-      return true;
-    } catch (BindException e) {
-      return false;
-    }
+  /** Reserves the ports of a stopped cluster. Returns false if a process listens on one. */
+  boolean reservePorts() {
+    return nodes.stream().allMatch(Node::reservePorts);
   }
 }

@@ -220,7 +220,7 @@ public final class LocalCluster implements AutoCloseable {
           directory);
       return previous;
     }
-    return sameSettings && previous.areAllPortsFree()
+    return sameSettings && previous.reservePorts()
         ? previous
         : ClusterLayout.allocateLayout(settings);
   }

@@ -130,8 +130,7 @@ final class NodeProcess {
     Processes.waitUntil(node.formatName() + " has exited", EXIT_TIMEOUT, this::hasExited);
     // A dying process loses its command line before it closes its sockets and files. The port may
     // also belong to an unrelated process by now, so a timeout is no error.
-    var unused =
-        Processes.pollCondition(PORT_RELEASE_TIMEOUT, () -> ClusterLayout.isPortFree(node.port()));
+    var unused = Processes.pollCondition(PORT_RELEASE_TIMEOUT, node::reservePorts);
   }
 
   boolean hasExited() throws IOException {

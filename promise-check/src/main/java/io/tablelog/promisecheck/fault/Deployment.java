@@ -78,7 +78,7 @@ public final class Deployment implements AutoCloseable {
 
   /** Starts the servers and the clients, which record their calls in {@code historyDirectory}. */
   public void startProcesses(Path historyDirectory) throws IOException {
-    List<URI> endpoints = FreePorts.findEndpoints(2 * SERVER_COUNT);
+    List<URI> endpoints = FreePorts.reserveEndpoints(2 * SERVER_COUNT);
     for (int index = 0; index < SERVER_COUNT; index++) {
       serverProxies.add(new TcpProxy(endpoints.get(index).getPort()));
     }
