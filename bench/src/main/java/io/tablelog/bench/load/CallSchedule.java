@@ -10,7 +10,7 @@ record CallSchedule(double firstS, double intervalS, double endS) {
   static CallSchedule drawSchedule(
       ClientGroup group, double runDurationS, SplittableRandom random) {
     return new CallSchedule(
-        group.startS() + random.nextDouble() * group.phaseSpreadS(),
+        group.settings().startS() + random.nextDouble() * group.settings().phaseSpreadS(),
         group.getIntervalS(),
         group.getEndS(runDurationS));
   }

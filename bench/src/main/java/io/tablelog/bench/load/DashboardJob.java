@@ -44,7 +44,7 @@ final class DashboardJob {
     this.context = context;
     this.group = group;
     this.range = group.getPartitions(context.table().group().partitionCount());
-    this.partitions = new PartitionSampler(range, group.partitionSkew());
+    this.partitions = new PartitionSampler(range, group.settings().partitionSkew());
     this.consistency = consistency;
     this.isStopped = isStopped;
   }

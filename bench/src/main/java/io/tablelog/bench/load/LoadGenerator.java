@@ -133,7 +133,7 @@ public final class LoadGenerator {
                       group.getKind()
                           + "-"
                           + (clientCountsByKind.merge(group.getKind(), 1, Integer::sum) - 1))
-              .limit(group.count())
+              .limit(group.settings().count())
               .toList();
       if (group instanceof WriterGroup writers) {
         addWriters(context, writers, clientIds, tableRandom.split());
@@ -157,7 +157,7 @@ public final class LoadGenerator {
     }
     BooleanSupplier isActive =
         () ->
-            clock.getNanos() >= Seconds.toNanos(group.startS())
+            clock.getNanos() >= Seconds.toNanos(group.settings().startS())
                 && clock.getNanos() < Seconds.toNanos(group.getEndS(workload.durationS()));
     for (String writerId : writerIds) {
       EventLoop loop = selectLoop(clientLoops);
@@ -184,7 +184,7 @@ public final class LoadGenerator {
       MergeGroup group,
       List<String> writerIds,
       SplittableRandom groupRandom) {
-    for (int index = 0; index < group.count(); index++) {
+    for (int index = 0; index < group.settings().count(); index++) {
       String writerId = writerIds.get(index);
       MergeJob job = new MergeJob(context, group, index);
       EventLoop loop = selectLoop(mergeLoops);

@@ -33,7 +33,7 @@ final class MergeJob implements Job {
     this.slice =
         group
             .getPartitions(context.table().group().partitionCount())
-            .getSlice(sliceIndex, group.count());
+            .getSlice(sliceIndex, group.settings().count());
     this.durationNanos = Seconds.toNanos(group.durationS());
   }
 

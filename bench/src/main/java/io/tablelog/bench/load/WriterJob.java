@@ -30,7 +30,8 @@ final class WriterJob implements Job {
     this.group = group;
     this.partitions =
         new PartitionSampler(
-            group.getPartitions(context.table().group().partitionCount()), group.partitionSkew());
+            group.getPartitions(context.table().group().partitionCount()),
+            group.settings().partitionSkew());
   }
 
   /**

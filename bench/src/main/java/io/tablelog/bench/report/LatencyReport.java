@@ -118,7 +118,7 @@ public final class LatencyReport {
     // A merge's commit is due after its start, so possibly after the group's end.
     double endS =
         group instanceof MergeGroup ? workload.durationS() : group.getEndS(workload.durationS());
-    double steadyS = phases.getSteadyDurationS(group.startS(), endS);
+    double steadyS = phases.getSteadyDurationS(group.settings().startS(), endS);
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("kind", group.getKind());
     fields.put(

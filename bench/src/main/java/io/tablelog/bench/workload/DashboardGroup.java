@@ -3,20 +3,13 @@ package io.tablelog.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.EnumMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Readers, each of which plans one scan per interval. */
 public record DashboardGroup(
-    @JsonProperty(required = true) int count,
-    double startS,
-    @Nullable Double endS,
-    @Nullable Double intervalS,
-    double phaseSpreadS,
-    @Nullable PartitionRange partitionRange,
-    double partitionSkew,
-    @Nullable KeyRange keyRange,
+    @JsonUnwrapped GroupSettings settings,
     @JsonProperty(required = true) Map<PlanKind, Double> predicateMix)
     implements ClientGroup {
   public DashboardGroup {

@@ -3,19 +3,11 @@ package io.tablelog.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 
 /** Jobs that each rewrite files in one slice of the group's partitions. */
 public record MergeGroup(
-    @JsonProperty(required = true) int count,
-    double startS,
-    @Nullable Double endS,
-    @Nullable Double intervalS,
-    double phaseSpreadS,
-    @Nullable PartitionRange partitionRange,
-    double partitionSkew,
-    @Nullable KeyRange keyRange,
+    @JsonUnwrapped GroupSettings settings,
     ReadSet readSet,
     Integer maxAttempts,
     double durationS,

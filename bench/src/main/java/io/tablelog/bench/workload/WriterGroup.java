@@ -4,18 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 
 /** Streaming writers, each of which commits one batch per interval. */
 public record WriterGroup(
-    @JsonProperty(required = true) int count,
-    double startS,
-    @Nullable Double endS,
-    @Nullable Double intervalS,
-    double phaseSpreadS,
-    @Nullable PartitionRange partitionRange,
-    double partitionSkew,
-    @Nullable KeyRange keyRange,
+    @JsonUnwrapped GroupSettings settings,
     ReadSet readSet,
     Integer maxAttempts,
     @JsonProperty(required = true) int filesPerBatch,

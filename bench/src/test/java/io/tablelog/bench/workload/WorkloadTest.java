@@ -39,6 +39,7 @@ class WorkloadTest {
   @Test
   void rejectsInvalidFields() throws IOException {
     assertRejected("\"rerun_ratio\"", "\"retry_ratio\"", "retry_ratio");
+    assertRejected("\"phase_spread_s\"", "\"spread_s\"", "spread_s");
     assertRejected("\"key_lookup\"", "\"key_scan\"", "key_scan");
     assertRejected("[180, 200]", "[180, 201]", "partition_count=200");
     assertRejected("\"interval_s\": 2,", "\"interval_s\": 0,", "interval_s=0");
