@@ -88,6 +88,35 @@ class ForeignFileTest extends WarehouseTest {
   }
 
   @Test
+  void refusesInt96ThatOverflowedInSpark() throws Exception {
+    Path path = copyFixture("int96-overflow");
+    Table table = createInferredTable();
+    assertImportIsRefused(table, "column 'v'", "julianDay=-");
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("julianDay=-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATE 'infinity'", "[TIMESTAMP '-infinity']", "TIMESTAMP_MS 'infinity'"})
+  void refusesInfiniteValues(String expression) throws Exception {
+    writeParquet("lake/0.parquet", "SELECT " + expression + " AS v");
+    assertImportIsRefused(createInferredTable(), "column 'v'", "infinite");
+  }
+
+  @Test
+  void readsColumnsNamedLikeVirtualColumns() throws Exception {
+    for (int value = 1; value <= 2; value++) {
+      writeParquet(
+          "lake/p=" + value + "/0.parquet",
+          "SELECT 7 AS file_index, 'f' AS filename, 8 AS file_row_number");
+    }
+    Table table = createInferredTable();
+    importLake(table);
+    assertThat(readTable()).containsExactly("7|f|8|1", "7|f|8|2");
+    engine.deleteRows(table, "p + file_index = 9").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("7|f|8|1");
+  }
+
+  @Test
   void refusesInt96ThatCannotBeChecked() throws Exception {
     copyFixture("int96-nanos-brotli");
     assertImportIsRefused(createInferredTable(), "column 'v'", "BROTLI");

@@ -44,11 +44,24 @@ public final class ParquetTypes {
 
   private static IllegalArgumentException createUnsupportedError(ParquetField field) {
     SchemaElement element = field.element();
-    Object annotation =
-        element.isSetLogicalType() ? element.getLogicalType() : element.getConverted_type();
     return new IllegalArgumentException(
-        "column '%s' has Parquet type %s %s, which a table file cannot have; append can convert other numbers and timestamps"
-            .formatted(field.getName(), element.getType(), annotation));
+        "column '%s' has Parquet type %s (%s), which a table file cannot have; append can convert other numbers and timestamps"
+            .formatted(field.getName(), element.getType(), describeAnnotation(element)));
+  }
+
+  private static String describeAnnotation(SchemaElement element) {
+    ConvertedType converted = findConvertedType(element);
+    LogicalType logical = element.getLogicalType();
+    if (converted == ConvertedType.DECIMAL) {
+      return "DECIMAL(%s, %s)".formatted(element.getPrecision(), element.getScale());
+    }
+    if (converted != null) {
+      return converted.name();
+    }
+    if (logical.isSetTIMESTAMP()) {
+      return "TIMESTAMP_" + logical.getTIMESTAMP().getUnit().getSetField();
+    }
+    return logical.getSetField() == null ? "an unknown annotation" : logical.getSetField().name();
   }
 
   /** Returns the factor that converts an INT64 timestamp to microseconds. */
@@ -83,11 +96,15 @@ public final class ParquetTypes {
                   : PrimitiveType.TIMESTAMP;
           case DECIMAL ->
               logical != null && logical.isSetDECIMAL()
-                  ? new DecimalType(
+                  ? findDecimalType(
                       logical.getDECIMAL().getPrecision(), logical.getDECIMAL().getScale())
-                  : new DecimalType(element.getPrecision(), element.getScale());
+                  : findDecimalType(element.getPrecision(), element.getScale());
           default -> null;
         });
+  }
+
+  private static @Nullable Type findDecimalType(int precision, int scale) {
+    return precision > DecimalType.MAX_PRECISION ? null : new DecimalType(precision, scale);
   }
 
   private static Type getPhysicalType(SchemaElement element) {

@@ -3,6 +3,7 @@ package io.tablelog.jobs.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import io.airlift.compress.MalformedInputException;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
@@ -30,7 +31,7 @@ import org.apache.parquet.format.Util;
 
 /**
  * Finds values that engines would read wrongly from a foreign file. It reads only the column chunks
- * about which the footer leaves a doubt; a file of a current writer usually has none.
+ * about which the footer leaves a doubt, such as those of type INT96, which has no bounds.
  */
 public final class ValueChecks {
   /** From these values on, the legacy calendar agrees with the one that Parquet specifies. */
@@ -39,7 +40,9 @@ public final class ValueChecks {
 
   private static final long JULIAN_DAY_OF_EPOCH = LocalDate.EPOCH.getLong(JulianFields.JULIAN_DAY);
   private static final long SECONDS_PER_DAY = 86_400;
-  private static final Instant INT96_CALENDAR_LIMIT = Instant.parse("1900-01-01T00:00:00Z");
+  private static final long NANOS_PER_DAY = SECONDS_PER_DAY * 1_000_000_000;
+  private static final long MAX_EPOCH_DAY = Long.MAX_VALUE / (SECONDS_PER_DAY * 1_000_000) - 1;
+  private static final long INT96_CALENDAR_LIMIT_DAY = LocalDate.of(1900, 1, 1).toEpochDay();
 
   /** Creates the test of one chunk's values, which throws if a value is refused. */
   @FunctionalInterface
@@ -63,11 +66,12 @@ public final class ValueChecks {
         }
         boolean legacyCalendar = writer.mayUseLegacyCalendar(leaf);
         if (leaf.isInt96()) {
-          planInt96Check(leaf, chunk, legacyCalendar, inPlace && writer.mayWriteNanoseconds());
+          planInt96Check(leaf, chunk, legacyCalendar, inPlace);
         } else if (inPlace && statistics.hasUnreliableDecimalOrder()) {
           planBoundsCheck(leaf, chunk, statistics.getChunkStatistics(rowGroup));
-        } else if (legacyCalendar) {
-          planCalendarCheck(leaf, chunk, statistics, statistics.getChunkStatistics(rowGroup));
+        } else if (inPlace || legacyCalendar) {
+          planRangeCheck(
+              leaf, chunk, legacyCalendar, statistics, statistics.getChunkStatistics(rowGroup));
         }
       }
     }
@@ -110,40 +114,67 @@ public final class ValueChecks {
   }
 
   private void planInt96Check(
-      LeafColumn leaf, ColumnChunk chunk, boolean legacyCalendar, boolean mayHaveNanoseconds) {
+      LeafColumn leaf, ColumnChunk chunk, boolean legacyCalendar, boolean refusesNanoseconds) {
     ObjIntConsumer<byte[]> visitor =
         (bytes, pageIndex) -> {
           ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-          Instant instant =
-              Instant.ofEpochSecond(
-                  (buffer.getInt(Long.BYTES) - JULIAN_DAY_OF_EPOCH) * SECONDS_PER_DAY,
-                  buffer.getLong(0));
-          checkCalendar(
-              !legacyCalendar || !instant.isBefore(INT96_CALENDAR_LIMIT), PrimitiveType.TIMESTAMP);
+          long nanosOfDay = buffer.getLong();
+          int julianDay = buffer.getInt();
+          long epochDay = julianDay - JULIAN_DAY_OF_EPOCH;
+          // Spark lets both parts overflow, and other engines read them as unsigned.
           checkArgument(
-              !mayHaveNanoseconds || buffer.getLong(0) % 1000 == 0,
-              "the INT96 value %s has nanoseconds, but a timestamp has microseconds; round the values first",
-              instant);
+              julianDay >= 0
+                  && epochDay <= MAX_EPOCH_DAY
+                  && nanosOfDay >= 0
+                  && nanosOfDay < NANOS_PER_DAY,
+              "an INT96 value has julianDay=%s and nanosOfDay=%s, which engines read differently; read the file with Spark, and insert its rows",
+              julianDay,
+              nanosOfDay);
+          checkCalendar(
+              !legacyCalendar || epochDay >= INT96_CALENDAR_LIMIT_DAY, PrimitiveType.TIMESTAMP);
+          if (refusesNanoseconds && nanosOfDay % 1000 != 0) {
+            throw new IllegalArgumentException(
+                "the INT96 value %s has nanoseconds, but a timestamp has microseconds; round the values first"
+                    .formatted(Instant.ofEpochSecond(epochDay * SECONDS_PER_DAY, nanosOfDay)));
+          }
         };
-    if (legacyCalendar || mayHaveNanoseconds) {
-      checks.add(new ChunkCheck(leaf, chunk, file -> visitor));
-    }
+    checks.add(new ChunkCheck(leaf, chunk, file -> visitor));
   }
 
-  private void planCalendarCheck(
-      LeafColumn leaf, ColumnChunk chunk, FooterStatistics decoder, Statistics statistics) {
+  /** Checks dates and timestamps, unless their bounds show that all are in range. */
+  private void planRangeCheck(
+      LeafColumn leaf,
+      ColumnChunk chunk,
+      boolean legacyCalendar,
+      FooterStatistics decoder,
+      Statistics statistics) {
     Type type = ParquetTypes.findScalarType(leaf.field().element()).orElse(PrimitiveType.BINARY);
-    if (!CALENDAR_LIMITS.containsKey(type)) {
+    if (type != PrimitiveType.DATE
+        && type != PrimitiveType.TIMESTAMP
+        && type != PrimitiveType.TIMESTAMP_NTZ) {
       return;
     }
-    Value limit = Value.of(type, CALENDAR_LIMITS.get(type));
+    // DuckDB reads the two ends of the integer range, and what overflows it, as infinity.
+    long infinity = type == PrimitiveType.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    Range<Value> finite = Range.open(Value.ofLong(-infinity), Value.ofLong(infinity));
+    Range<Value> proleptic =
+        legacyCalendar && CALENDAR_LIMITS.containsKey(type)
+            ? Range.atLeast(Value.of(type, CALENDAR_LIMITS.get(type)))
+            : Range.all();
     List<Value> bounds = decoder.decodeBounds(statistics);
-    if (bounds.isEmpty() || bounds.get(0).compareTo(limit) < 0) {
-      ObjIntConsumer<byte[]> visitor =
-          (bytes, pageIndex) ->
-              checkCalendar(requireNonNull(decoder.decodeValue(bytes)).compareTo(limit) >= 0, type);
-      checks.add(new ChunkCheck(leaf, chunk, file -> visitor));
+    boolean allNull = statistics.getNull_count() == chunk.getMeta_data().getNum_values();
+    if (allNull
+        || (!bounds.isEmpty() && finite.containsAll(bounds) && proleptic.containsAll(bounds))) {
+      return;
     }
+    ObjIntConsumer<byte[]> visitor =
+        (bytes, pageIndex) -> {
+          Value value = requireNonNull(decoder.decodeValue(bytes));
+          checkArgument(
+              finite.contains(value), "a value is infinite, or outside the range of %s", type);
+          checkCalendar(proleptic.contains(value), type);
+        };
+    checks.add(new ChunkCheck(leaf, chunk, file -> visitor));
   }
 
   private static void checkCalendar(boolean calendarsAgree, Type type) {

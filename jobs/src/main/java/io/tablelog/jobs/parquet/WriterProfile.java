@@ -7,7 +7,6 @@ import org.apache.parquet.format.FileMetaData;
 
 /** What a footer reveals about the program that wrote the file, and so about its values. */
 public final class WriterProfile {
-  private static final Pattern PARQUET_JAVA = Pattern.compile("parquet-(mr|java) ");
   private static final Pattern NUMERIC_DECIMAL_WRITERS =
       Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB");
   private static final Pattern OLD_DUCKDB = Pattern.compile("DuckDB($| version v[01]\\.)");
@@ -44,13 +43,6 @@ public final class WriterProfile {
    */
   boolean comparesDecimalsNumerically() {
     return NUMERIC_DECIMAL_WRITERS.matcher(createdBy).lookingAt();
-  }
-
-  /**
-   * Spark's timestamps are microseconds. Other writers may copy its properties from their input.
-   */
-  boolean mayWriteNanoseconds() {
-    return getSparkVersion().isEmpty() || !PARQUET_JAVA.matcher(createdBy).lookingAt();
   }
 
   /** Returns whether old values of {@code leaf} may be in the Julian calendar. */
