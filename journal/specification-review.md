@@ -34,11 +34,7 @@ other interfaces. Nothing ran against Amazon S3. The Iceberg REST catalog is not
 
 ## Left as it is
 
-- DuckDB and Spark skip row groups by the footer's bounds themselves, so a filter on a decimal with
-  wrong bounds can still miss rows inside such a file. A compaction rewrites the file with true bounds.
-- The legacy calendar is detected only in top-level columns that have bounds, so not in INT96.
-- Import cannot tell that a directory is the data directory of an Iceberg table, or one partition of a
-  Delta or Hudi table.
+- Three limits of import stood here. [foreign-files.md](foreign-files.md) records their fixes.
 - The S3 client does not correct its clock as the SDK's does. S3 refuses a signature that is 15 minutes off.
 - Downloads, and uploads over 4 MiB, are not hedged. One that meets a paused endpoint waits for the timeout.
 

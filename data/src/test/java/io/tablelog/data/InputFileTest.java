@@ -1,23 +1,30 @@
 package io.tablelog.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import io.tablelog.client.Table;
 import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFileTest extends WarehouseTest {
   private static final String SCHEMA =
@@ -73,7 +80,12 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("a.csv", "id,seen\n1,2024-01-01 00:00:00.0000001\n", "column 'seen'"),
         Arguments.of("a.csv", "id,tag\n1,a\n2,b,c\n3,d,e\n4,f,g\n", "Line: 3"),
         Arguments.of("a.csv", "id,tag\n1,a\n2\n", "Line: 3"),
-        Arguments.of("a.csv", "id,tag\n1,\"a\n2,b\n", "a.csv"),
+        Arguments.of("a.csv", "id,tag\n1,\"a\n2,b\n", "quote"),
+        Arguments.of("a.csv", "id,tag\n1,\"a \\\"b\\\" c\"\n", "quote"),
+        Arguments.of("a.csv", "tag, price, id\nx,\"a, b\", 1\n", "none before a quote"),
+        Arguments.of("a.csv.zst", CSV, "not a valid .zst file"),
+        Arguments.of(
+            "a.json", "[\n{\"id\": 1}\n]\n", "line 1: unexpected end of data. Each line must"),
         Arguments.of("a.csv", "id,tag,\n1,a,x\n", "row 1 has a value in a column without a name"),
         Arguments.of("a.csv", "id,tga\n1,a\n", "no column 'tga'"),
         Arguments.of("a.csv", "id,tag,TAG\n1,a,b\n", "TAG"),
@@ -86,7 +98,7 @@ class InputFileTest extends WarehouseTest {
             "a.jsonl", "{\"id\": 1, \"price\": 1.00000000000000000001}\n", "column 'price'"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"extra\": 5}\n", "no column 'extra'"),
         Arguments.of("a.jsonl", "{\"id\": 1, \"Id\": 2}\n", "repeats the key"),
-        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "Malformed JSON"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "of line 2"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{}\n", "row 2, column 'id'"),
         Arguments.of("a.jsonl", "[{\"id\": 1}]\n", "not a JSON object"),
         Arguments.of("a.parquet", "id\n1\n", "not a Parquet file"),
@@ -104,6 +116,39 @@ class InputFileTest extends WarehouseTest {
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll(name, expectedMessage);
     assertThat(listFiles(table)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zst"})
+  void readsCompressedFileOnlyIfItIsComplete(String extension) throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (OutputStream output =
+        extension.equals("gz") ? new GZIPOutputStream(buffer) : new ZstdOutputStream(buffer)) {
+      output.write("\ufefftag\n".getBytes(UTF_8));
+      for (int index = 0; index < 200_000; index++) {
+        output.write((index + "é\n").getBytes(UTF_8));
+      }
+    }
+    byte[] bytes = buffer.toByteArray();
+    Path path = directory.resolve("a.csv." + extension);
+    Table table = createTable("tag string");
+
+    Files.write(path, Arrays.copyOf(bytes, bytes.length / 2));
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("is truncated");
+    appendFile(table, Files.write(path, bytes));
+    assertThat(queryRows("SELECT count(DISTINCT tag), max(tag) FROM t"))
+        .containsExactly(List.of(200_000L, "9é"));
+  }
+
+  @Test
+  void refusesTwoDigitYearForFourDigitFormat() throws IOException {
+    Table table = createTable("day date");
+    InputOptions options = new InputOptions("", "", "", "", "%d/%m/%Y", "", 0, false);
+    Path path = writeFile("a.csv", "day\n01/02/0024\n01/02/24\n");
+    assertThatThrownBy(
+            engine.appendRows(table, RowSource.ofFiles(List.of(path), options))
+                ::commitWithoutBatchId)
+        .hasMessageContainingAll("row 2", "'%d/%m/%Y'");
   }
 
   @Test

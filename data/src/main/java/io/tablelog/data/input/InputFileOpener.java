@@ -115,8 +115,23 @@ final class InputFileOpener {
             "SELECT coalesce(unnest([*COLUMNS(*)]), '') FROM (FROM read_csv(%s, %s, hive_partitioning = false) LIMIT 1)"
                 .formatted(paths, lenient));
     checkArgument(!header.isEmpty(), "the header is missing");
+    checkArgument(
+        header.size() > 1
+            || !options.delimiter().isEmpty()
+            || !startsWithColumnAndDelimiter(header.get(0)),
+        "no delimiter fits all lines; a quote is unbalanced or not doubled, or the lines have different numbers of fields");
+    String filter = "coalesce(" + Sql.formatPositionalNames(header.size()) + ") IS NOT NULL";
     if (header.size() > 1 && header.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
-      // The header shows that a space follows each delimiter, and so is not part of a value.
+      // The header shows that a space follows each delimiter, and so is not part of a value. A
+      // quote
+      // without that space would not start a field, which a delimiter inside it would then split.
+      filter +=
+          " AND CASE WHEN contains(concat_ws(' ', %s), %s) THEN error(%s) ELSE true END"
+              .formatted(
+                  Sql.formatPositionalNames(header.size()),
+                  quoteText(delimiter + "\""),
+                  quoteText(
+                      "the header has a space after each delimiter, but a row has none before a quote"));
       delimiter += " ";
     }
     List<InputFile.Column> columns = new ArrayList<>();
@@ -134,8 +149,12 @@ final class InputFileOpener {
     String reader =
         ", %s, header = true, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false)"
             .formatted(dialect, quoteText(delimiter), names.replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
-    return new InputFile.Layout(
-        "FROM read_csv(", reader, columns, "coalesce(" + names + ") IS NOT NULL", options);
+    return new InputFile.Layout("FROM read_csv(", reader, columns, filter, options);
+  }
+
+  private boolean startsWithColumnAndDelimiter(String line) {
+    return schema.findField(line).isEmpty()
+        && schema.findField(line.replaceFirst("(?s)[,;|\t].*", "")).isPresent();
   }
 
   private InputFile.Layout describeJsonLines(Path path) {

@@ -18,11 +18,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The rows of a {@link RowSource} as a query with a table's columns and types. */
 public final class InputRows {
   private static final String ROW_NUMBER = "__tablelog_row";
+  private static final Pattern MALFORMED_JSON =
+      Pattern.compile("Malformed JSON in file .*, at byte ([0-9]+) in line ([0-9]+): (.*)");
 
   private final Session session;
   private final Schema schema;
@@ -110,6 +114,13 @@ public final class InputRows {
       cause += " Specify the file's encoding.";
     } else if (cause.contains("when sniffing") || cause.contains("state machine")) {
       cause = "the CSV has an unbalanced quote, mixes LF and CRLF line endings, or is not text";
+    }
+    Matcher json = MALFORMED_JSON.matcher(cause);
+    if (json.find()) {
+      // DuckDB's line number is one too high.
+      cause =
+          "Malformed JSON at byte %s of line %s: %s Each line must hold one whole object."
+              .formatted(json.group(1), Long.parseLong(json.group(2)) - 1, json.group(3).strip());
     }
     return new IllegalArgumentException(label + ": " + cause, failure);
   }

@@ -155,6 +155,13 @@ final class ScalarConversions {
   }
 
   private static String formatStrptime(String text, String format) {
-    return "try_strptime(" + text + ", " + quoteText(format) + ")";
+    String parsed = "try_strptime(" + text + ", " + quoteText(format) + ")";
+    // DuckDB's %Y also takes the "24" of 01/02/24, as the year 24.
+    return format.contains("%Y")
+        ? keepIf(
+            "year(%1$s) >= 1000 OR contains(%2$s, lpad(CAST(year(%1$s) AS VARCHAR), 4, '0'))"
+                .formatted(parsed, text),
+            parsed)
+        : parsed;
   }
 }

@@ -77,17 +77,25 @@ final class ValueConverter {
         : value + " IS NOT NULL";
   }
 
-  private static String describeMismatch(InputType source, Type type) {
+  private String describeMismatch(InputType source, Type type) {
     boolean textual = source.equals(InputType.TEXT) || source.equals(InputType.JSON);
     String message =
         (textual ? "" : " (" + source.name() + ")")
             + " cannot be stored as "
             + type
             + " without change";
+    boolean timestamp = type == PrimitiveType.TIMESTAMP || type == PrimitiveType.TIMESTAMP_NTZ;
+    String format =
+        type == PrimitiveType.DATE
+            ? options.dateFormat()
+            : timestamp ? options.timestampFormat() : "";
+    if (textual && !format.isEmpty()) {
+      return message + "; expected the strptime format '" + format + "'";
+    }
     if (textual && type == PrimitiveType.DATE) {
       return message + "; expected YYYY-MM-DD, unless a date format is set";
     }
-    if (textual && (type == PrimitiveType.TIMESTAMP || type == PrimitiveType.TIMESTAMP_NTZ)) {
+    if (textual && timestamp) {
       return message
           + "; expected YYYY-MM-DD hh:mm:ss[.ffffff]"
           + (type == PrimitiveType.TIMESTAMP ? "[+hh:mm]" : "")
