@@ -7,6 +7,7 @@ Usage: fault_test.py EMPTY_DIRECTORY [SEED], with spark-submit on PATH and the c
 
 import collections
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -30,6 +31,7 @@ WRITERS = SPARK_WRITERS + FLINK_WRITERS
 # Longer than the heartbeat timeouts below, so that a paused process is replaced and then resumes.
 PAUSE_SECONDS = 15
 FAULT_INTERVAL_SECONDS = 8
+JOB_MANAGER_FAULT_INTERVAL_SECONDS = 70
 TIMEOUT_SECONDS = 1200
 
 work_directory = Path(sys.argv[1]).resolve()
@@ -101,7 +103,8 @@ def find_free_port():
 
 
 def start_flink():
-    """Returns the task managers, and one client for each job, which exits when the job ends."""
+    """Returns the job manager, the task managers, and for each job a client that exits with it."""
+    zookeeper_port = find_free_port()
     sizes = "task.heap framework.heap task.off-heap framework.off-heap managed jvm-metaspace"
     ranges = "network.min network.max jvm-overhead.min jvm-overhead.max"
     addresses = "jobmanager.rpc.address jobmanager.bind-host rest.address rest.bind-address"
@@ -113,8 +116,13 @@ def start_flink():
         "taskmanager.bind-host": "127.0.0.1",
         "taskmanager.cpu.cores": 2,
         "taskmanager.numberOfTaskSlots": 2,
-        "jobmanager.rpc.port": find_free_port(),
-        "rest.port": find_free_port(),
+        "rest.bind-port": 0,
+        "rest.retry.max-attempts": 1000,
+        "rest.await-leader-timeout": f"{TIMEOUT_SECONDS}s",
+        "high-availability.type": "zookeeper",
+        "high-availability.storageDir": (work_directory / "flink-recovery").as_uri(),
+        "high-availability.zookeeper.quorum": f"127.0.0.1:{zookeeper_port}",
+        "high-availability.zookeeper.client.session-timeout": "8s",
         "io.tmp.dirs": str(work_directory),
         "parallelism.default": 2,
         "heartbeat.interval": 1000,
@@ -137,11 +145,17 @@ def start_flink():
         return ["java", *options, f"org.apache.flink.{main_class}", *arguments]
 
     configuration = ["--configDir", work_directory]
-    job_manager = "runtime.entrypoint.StandaloneSessionClusterEntrypoint"
-    start_process("job-manager", build_command(job_manager, *configuration))
+    (work_directory / "zoo.cfg").write_text(
+        f"clientPortAddress=127.0.0.1\nclientPort={zookeeper_port}\ntickTime=1000\n"
+        f"dataDir={work_directory}/zookeeper\nadmin.enableServer=false\n"
+    )
+    zookeeper = "shaded.zookeeper3.org.apache.zookeeper.server.ZooKeeperServerMain"
+    start_process("zookeeper", build_command(zookeeper, work_directory / "zoo.cfg"))
+    job_manager = build_command("runtime.entrypoint.StandaloneSessionClusterEntrypoint", *configuration)
     task_manager = build_command("runtime.taskexecutor.TaskManagerRunner", *configuration)
     submit = build_command("client.cli.CliFrontend", "run", job_jar)
     return (
+        Service("job-manager", job_manager),
         [Service(f"task-manager-{index}", task_manager) for index in range(3)],
         [start_process(name, [*submit, name, ROW_COUNT, FLINK_ROWS_PER_SECOND]) for name in FLINK_WRITERS],
     )
@@ -180,6 +194,25 @@ def inject_fault(target, action, drivers, task_managers):
     return True
 
 
+def count_checkpointed_jobs():
+    return len({path.parent.parent for path in work_directory.glob("flink-checkpoints/*/chk-*/_metadata")})
+
+
+def inject_job_manager_fault(action, job_manager):
+    """A paused job manager loses its leadership to a replacement, and then resumes beside it."""
+    pid = job_manager.process.pid
+    print(f"{time.strftime('%X')} {action} job manager", flush=True)
+    if action == "pause":
+        send_signal(pid, signal.SIGSTOP)
+        job_manager.start_copy()
+        time.sleep(PAUSE_SECONDS)
+        send_signal(pid, signal.SIGCONT)
+        time.sleep(PAUSE_SECONDS)
+    # No standby remains, so the next fault hits the leader.
+    send_signal(pid, signal.SIGKILL)
+    return True
+
+
 def query_rows(*options):
     rows = run_tablelog("query", "SELECT writer, id, p, state FROM events", *options)
     return collections.Counter(tuple(row.values()) for row in rows)
@@ -211,7 +244,7 @@ def run_test():
     schema = "writer string, id bigint, p int, state string"
     run_tablelog("create", "events", "--schema", schema, "--partition-by", "p")
     assert start_process("input", build_spark_command("create_input", ROW_COUNT, SPARK_BATCH_COUNT)).wait() == 0
-    task_managers, flink_jobs = start_flink()
+    job_manager, task_managers, flink_jobs = start_flink()
     drivers = [Service(name, build_spark_command("run_stream", name, work_directory / name)) for name in SPARK_WRITERS]
     compactor = Service("compactor", [REPOSITORY / "tablelog", "compact", "events", "--continuous", "--interval", "10s"])
     results_path = work_directory / "merge-results.jsonl"
@@ -223,6 +256,8 @@ def run_test():
     schedule, injections = [], []
     start_time = time.monotonic()
     next_fault_time = start_time + 20
+    job_manager_actions = itertools.cycle(["kill", "pause"])
+    next_job_manager_fault_time = next_fault_time + 20
     with ThreadPoolExecutor(8) as pool:
         while not all(driver.is_finished() for driver in drivers) or any(job.poll() is None for job in flink_jobs):
             now = time.monotonic()
@@ -236,7 +271,13 @@ def run_test():
                 merge_is_due = merge_faults and drivers[-1].name == "merge" and drivers[-1].find_executors()
                 for fault in [schedule.pop(), *([merge_faults.pop(0)] if merge_is_due else [])]:
                     injections.append((fault, pool.submit(inject_fault, *fault, drivers, task_managers)))
-            for service in [*drivers, *task_managers, compactor]:
+            # Both jobs have a checkpoint from their first until one of them ends.
+            if now > next_job_manager_fault_time and count_checkpointed_jobs() == len(FLINK_WRITERS):
+                if all(job.poll() is None for job in flink_jobs):
+                    next_job_manager_fault_time = now + JOB_MANAGER_FAULT_INTERVAL_SECONDS
+                    action = next(job_manager_actions)
+                    injections.append((("job manager", action), pool.submit(inject_job_manager_fault, action, job_manager)))
+            for service in [*drivers, job_manager, *task_managers, compactor]:
                 service.restart_if_failed()
             time.sleep(0.2)
 
@@ -244,6 +285,7 @@ def run_test():
     assert start_process("merge", merge_command).wait() == 0, "The blind rerun of the merge failed"
     counts = collections.Counter(" ".join(fault) for fault, injected in injections if injected.result())
     print(f"Faults in {time.monotonic() - start_time:.0f} s: {dict(sorted(counts.items()))}")
+    assert counts["job manager kill"] and counts["job manager pause"], "The Flink jobs ended too early"
     check_rows([json.loads(line) for line in results_path.read_text().splitlines()])
 
 
