@@ -13,7 +13,11 @@ import java.time.Duration;
  */
 final class Contention {
   private static final Duration BACKOFF_PER_LOSS = Duration.ofMillis(25);
-  private static final int MAXIMUM_COUNTED_LOSSES = 40;
+
+  /** A few losses are normal among few writers, and a backoff would favor newer requests. */
+  private static final int LOSSES_WITHOUT_BACKOFF = 5;
+
+  private static final int MAXIMUM_COUNTED_LOSSES = 44;
   private static final Duration CONTENDED_PERIOD = Duration.ofSeconds(60);
 
   /** A server whose last object is older than this is not assumed to be alive. */
@@ -86,10 +90,10 @@ final class Contention {
    * writer that lost to a server waits little, so that it does not miss the server's pause.
    */
   Duration drawBackoff() {
-    if (!serverAddress.isEmpty() || consecutiveLossCount <= 1) {
+    if (!serverAddress.isEmpty() || consecutiveLossCount <= LOSSES_WITHOUT_BACKOFF) {
       return Duration.ZERO;
     }
-    Duration limit = BACKOFF_PER_LOSS.multipliedBy(consecutiveLossCount - 1L);
+    Duration limit = BACKOFF_PER_LOSS.multipliedBy((long) consecutiveLossCount - LOSSES_WITHOUT_BACKOFF);
     return scheduler.drawJitter(lostToServer ? Comparators.min(limit, getAttemptTime()) : limit);
   }
 

@@ -158,24 +158,24 @@ final class RoutedCall<R> {
    */
   @CanIgnoreReturnValue
   private boolean trySecondLiveServer() {
+    ServerMonitor next;
     synchronized (this) {
-      if (triedSecondLiveServer || result.isDone()) {
+      next = triedSecondLiveServer || result.isDone() ? null : findNextServer();
+      if (next == null || !next.tryAdmitCopy()) {
         return false;
       }
       triedSecondLiveServer = true;
+      pendingServers.add(next);
     }
-    return tryNextServer();
+    sendToServer(next);
+    return true;
   }
 
   @CanIgnoreReturnValue
   private boolean tryNextServer() {
-    ServerMonitor next = null;
+    ServerMonitor next;
     synchronized (this) {
-      for (ServerMonitor server : order) {
-        if (isEligible(server) && (next == null || (next.isDemoted() && !server.isDemoted()))) {
-          next = server;
-        }
-      }
+      next = findNextServer();
       if (next == null) {
         return false;
       }
@@ -183,6 +183,16 @@ final class RoutedCall<R> {
     }
     sendToServer(next);
     return true;
+  }
+
+  private @Nullable ServerMonitor findNextServer() {
+    ServerMonitor next = null;
+    for (ServerMonitor server : order) {
+      if (isEligible(server) && (next == null || (next.isDemoted() && !server.isDemoted()))) {
+        next = server;
+      }
+    }
+    return next;
   }
 
   private boolean isEligible(ServerMonitor server) {
@@ -283,6 +293,9 @@ final class RoutedCall<R> {
       return;
     }
     server.recordAnswer();
+    if (hasCode(failure, Code.STORAGE_UNAVAILABLE)) {
+      server.recordStorageFailure();
+    }
     boolean overloaded = hasCode(failure, Code.OVERLOADED);
     if (overloaded && operation.spillsOnOverload()) {
       failOverUnlessPending();

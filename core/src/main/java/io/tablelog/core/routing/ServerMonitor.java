@@ -26,6 +26,10 @@ final class ServerMonitor {
   private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(5);
   private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(4);
   private static final Duration STALL_PERIOD = Duration.ofSeconds(3);
+
+  /** Longer than a server retries its storage requests, so that it lasts through an outage. */
+  private static final Duration STORAGE_FAILURE_PERIOD = Duration.ofSeconds(7);
+
   private static final int CHECKS_PER_TIMEOUT = 6;
   private static final int SILENT_CHECKS_BEFORE_PING = 2;
 
@@ -40,6 +44,8 @@ final class ServerMonitor {
   private int silentCheckCount;
   private long pingNanos;
   private long lastProbeNanos;
+  private long storageFailingUntilNanos;
+  private long nextCopyNanos;
   private volatile long demotedUntilNanos;
   private volatile long recoveringUntilNanos;
   private volatile long stalledUntilNanos;
@@ -54,6 +60,8 @@ final class ServerMonitor {
     this.demotedUntilNanos = scheduler.getNanoTime();
     this.recoveringUntilNanos = demotedUntilNanos;
     this.stalledUntilNanos = demotedUntilNanos;
+    this.storageFailingUntilNanos = demotedUntilNanos;
+    this.nextCopyNanos = demotedUntilNanos;
   }
 
   String getAddress() {
@@ -89,6 +97,23 @@ final class ServerMonitor {
 
   void demoteServer() {
     demotedUntilNanos = scheduler.getNanoTime() + DEMOTION_PERIOD.toNanos();
+  }
+
+  synchronized void recordStorageFailure() {
+    storageFailingUntilNanos = scheduler.getNanoTime() + STORAGE_FAILURE_PERIOD.toNanos();
+  }
+
+  /**
+   * Returns whether the server should get a copy of a request that another live server holds or has
+   * failed. In an outage it gets only a few, or each server would work off the whole backlog.
+   */
+  synchronized boolean tryAdmitCopy() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - storageFailingUntilNanos < 0 && nowNanos - nextCopyNanos < 0) {
+      return false;
+    }
+    nextCopyNanos = nowNanos + PROBE_INTERVAL.toNanos();
+    return true;
   }
 
   /** Runs {@code watcher} once if the server becomes suspected before {@link #removeWatcher}. */

@@ -197,6 +197,20 @@ class ServerRouterTest {
   }
 
   @Test
+  void copiesFewRequestsToASecondServerThatAlsoHasNoStorage() {
+    servers.forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
+    List<CompletableFuture<CommitResponse>> responses =
+        Stream.generate(() -> service.submitCommit(COMMIT)).limit(100).toList();
+    scheduler.runFor(Duration.ofSeconds(1));
+    servers.get(1).commits.clear();
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(servers.get(1).commits.size()).isBetween(1, 21);
+    servers.get(1).failureCode = null;
+    scheduler.runFor(Duration.ofSeconds(4));
+    assertThat(responses).allMatch(response -> response.isDone() && response.join().hasAccepted());
+  }
+
+  @Test
   void keepsCommitsOnAnOverloadedServerAndSpillsReads() {
     servers.get(0).failureCode = Code.OVERLOADED;
     servers.get(1).failureCode = Code.OVERLOADED;
