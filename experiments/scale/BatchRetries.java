@@ -15,8 +15,10 @@ import io.tablelog.storage.s3.ObjectStores;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +36,9 @@ public final class BatchRetries {
     // Exceeds the jitter of parallel reads, so that they all start before the first one ends.
     private static final Duration READ_DELAY = Duration.ofMillis(150);
 
-    private int readCount;
+    /** The chain index of each distinct read. A hedge repeats a read, and is not another one. */
+    private final Map<List<Object>, Integer> chainIndexes = new HashMap<>();
+
     private int chainLength;
 
     ObjectStore wrapStore(ObjectStore store) {
@@ -44,25 +48,29 @@ public final class BatchRetries {
             if (!List.of("getObject", "getRange", "headObject").contains(method.getName())) {
               return method.invoke(store, arguments);
             }
-            int chainIndex = startRead();
+            List<Object> read = List.of(arguments);
+            startRead(read);
             return ((CompletableFuture<?>) method.invoke(store, arguments))
                 .thenCombine(SystemScheduler.getInstance().completeAfter(READ_DELAY), (result, elapsed) -> result)
-                .whenComplete((result, failure) -> finishRead(chainIndex));
+                .whenComplete((result, failure) -> finishRead(read));
           });
     }
 
     synchronized void resetCounts() {
-      readCount = 0;
+      chainIndexes.clear();
       chainLength = 0;
     }
 
-    private synchronized int startRead() {
-      readCount++;
-      return chainLength + 1;
+    synchronized int countReads() {
+      return chainIndexes.size();
     }
 
-    private synchronized void finishRead(int chainIndex) {
-      chainLength = Math.max(chainLength, chainIndex);
+    private synchronized void startRead(List<Object> read) {
+      chainIndexes.putIfAbsent(read, chainLength + 1);
+    }
+
+    private synchronized void finishRead(List<Object> read) {
+      chainLength = Math.max(chainLength, chainIndexes.getOrDefault(read, 0));
     }
   }
 
@@ -91,7 +99,7 @@ public final class BatchRetries {
         Catalog.builder().setWarehouse(arguments[0]).setServers(List.of(address)).setDirectFallback(false).build()) {
       counter.resetCounts();
       Table table = catalog.loadTable(arguments[1]);
-      if (counter.readCount > 0) {
+      if (counter.countReads() > 0) {
         System.out.printf("%s, opening the table: sequential reads %d%n", arguments[1], counter.chainLength);
       }
       for (boolean isOneUse : List.of(false, true)) {
@@ -102,7 +110,7 @@ public final class BatchRetries {
           long batchIndex = random.nextLong(Long.parseLong(arguments[2]));
           if (BatchHistory.hasOneUseWriter(batchIndex) == isOneUse) {
             latenciesMs.add(retryBatch(table, batchIndex, counter));
-            readCounts.accept(counter.readCount);
+            readCounts.accept(counter.countReads());
             chainLengths.add(counter.chainLength);
           }
         }

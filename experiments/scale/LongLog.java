@@ -50,14 +50,14 @@ public final class LongLog {
     List<String> keys = new ArrayList<>();
     ListPage page;
     do {
-      page = memory.list("", keys.isEmpty() ? "" : keys.get(keys.size() - 1)).join();
+      page = memory.listObjects("", keys.isEmpty() ? "" : keys.get(keys.size() - 1)).join();
       page.objects().forEach(object -> keys.add(object.key()));
     } while (page.truncated());
     System.out.println("Copying " + keys.size() + " objects");
     try (ObjectStore warehouse = ObjectStores.openStore(arguments[0])) {
       ObjectStore target = new HedgingObjectStore(warehouse, SystemScheduler.getInstance());
       Futures.mapConcurrently(
-              keys, 128, key -> memory.get(key).thenCompose(object -> target.put(key, object.orElseThrow().bytes())))
+              keys, 128, key -> memory.getObject(key).thenCompose(object -> target.putObject(key, object.orElseThrow().bytes())))
           .join();
     }
   }
