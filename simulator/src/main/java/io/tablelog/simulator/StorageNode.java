@@ -62,7 +62,7 @@ public final class StorageNode implements AutoCloseable {
           new DefaultThreadFactory("storage-node", true),
           NioIoHandler.newFactory());
   private final ExecutorService bulkExecutor =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("coordinator-bulk", true));
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("coordinator-bulk", true));
   private final ExecutorService catchUpExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("catch-up", true));
   private final List<ReplicaClient> replicaClients;

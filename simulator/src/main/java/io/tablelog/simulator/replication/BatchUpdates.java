@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  */
 public final class BatchUpdates {
   /** Bounds the bulk work that a small request can queue behind at a replica. */
-  private static final int MAX_CONCURRENT_BATCH_COUNT = 2;
+  private static final int MAX_CONCURRENT_BATCH_COUNT = 4;
 
   private static final int MAX_PREPARE_COUNT = 3;
   private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
