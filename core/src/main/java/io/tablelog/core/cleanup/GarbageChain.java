@@ -6,8 +6,11 @@ import com.google.common.collect.Lists;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.runtime.Futures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -15,19 +18,27 @@ import java.util.stream.LongStream;
 /** Reads the log objects that produce garbage or restore files, and skips all others. */
 record GarbageChain(LogReader log) {
   /** A shorter range is not worth one more request to enter the chain. */
-  private static final long MIN_RANGE_LENGTH = 1024;
+  private static final long MIN_RANGE_LENGTH = 256;
 
   /** Passes the chain's objects in [firstSequence, lastSequence] to {@code visitor} in order. */
   CompletableFuture<Void> visitObjects(
       long firstSequence, long lastSequence, Function<LogFile, CompletableFuture<Void>> visitor) {
     return listSequences(firstSequence, lastSequence)
-        .thenCompose(
-            sequences ->
-                CleanupContext.runInOrder(
-                    Lists.partition(sequences, CleanupContext.CONCURRENCY),
-                    window ->
-                        Futures.collectResults(window.stream().map(log::readFile).toList())
-                            .thenCompose(files -> CleanupContext.runInOrder(files, visitor))));
+        .thenCompose(sequences -> visitSequences(sequences.iterator(), visitor));
+  }
+
+  private CompletableFuture<Void> visitSequences(
+      Iterator<Long> sequences, Function<LogFile, CompletableFuture<Void>> visitor) {
+    Queue<CompletableFuture<LogFile>> reads = new ArrayDeque<>();
+    return Futures.repeatStep(
+        () -> {
+          while (sequences.hasNext() && reads.size() < CleanupContext.CONCURRENCY) {
+            reads.add(log.readFile(sequences.next()));
+          }
+          return reads.isEmpty()
+              ? completedFuture(false)
+              : reads.remove().thenCompose(visitor).thenApply(unused -> true);
+        });
   }
 
   /** Every log object links into the chain, so a long range is walked from several points. */
