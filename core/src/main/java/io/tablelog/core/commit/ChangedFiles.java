@@ -10,11 +10,11 @@ import java.util.List;
 record ChangedFiles(List<FileList> addedLists, List<FileList> removedLists) {
   static final ChangedFiles NONE = new ChangedFiles(List.of(), List.of());
 
-  /** Returns the inline files of {@code change}, without its staged parts. */
+  /** Returns the inline files of a verified {@code change}, without its staged parts. */
   static ChangedFiles decodeInline(DataChange change) {
     return new ChangedFiles(
-        List.of(FileList.fromBytes(change.getAdded().getInlineFiles())),
-        List.of(FileList.fromBytes(change.getRemoved().getInlineFiles())));
+        List.of(FileList.wrapTrusted(change.getAdded().getInlineFiles().toByteArray())),
+        List.of(FileList.wrapTrusted(change.getRemoved().getInlineFiles().toByteArray())));
   }
 
   Iterable<DataFile> getAdded() {

@@ -28,6 +28,7 @@ final class ReadSet {
   private final boolean restores;
   private final List<BoundPredicate> predicates;
   private final Set<DataFile> removedFiles;
+  private final @Nullable Range<DataFile> removedRange;
   private final @Nullable Range<Partition> removedPartitions;
 
   ReadSet(CommitRequest request, ChangedFiles files) {
@@ -38,10 +39,13 @@ final class ReadSet {
             ? List.of(BoundPredicate.ALWAYS_TRUE)
             : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
     removedFiles = ImmutableSet.copyOf(files.getRemoved());
+    removedRange = removedFiles.isEmpty() ? null : Range.encloseAll(removedFiles);
     removedPartitions =
-        removedFiles.isEmpty()
+        removedRange == null
             ? null
-            : Range.encloseAll(Iterables.transform(removedFiles, DataFile::getPartition));
+            : Range.closed(
+                removedRange.lowerEndpoint().getPartition(),
+                removedRange.upperEndpoint().getPartition());
   }
 
   /** Returns whether no entry can conflict, as for a blind append. */
@@ -83,7 +87,7 @@ final class ReadSet {
           findFiles(
               entry,
               readds ? files.getAll() : files.getRemoved(),
-              removedFiles::contains,
+              this::removesFile,
               "also removes");
       if (refusal != null) {
         return refusal;
@@ -92,6 +96,13 @@ final class ReadSet {
     return changesReadRows(entry.getData())
         ? findFiles(entry, files.getAll(), this::mayHaveRead, "may have read")
         : null;
+  }
+
+  /**
+   * Concurrent jobs usually work on other partitions, which two comparisons show without a hash.
+   */
+  private boolean removesFile(DataFile file) {
+    return removedRange != null && removedRange.contains(file) && removedFiles.contains(file);
   }
 
   private boolean changesReadRows(DataChange change) {
