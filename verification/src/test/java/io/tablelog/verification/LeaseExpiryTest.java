@@ -59,6 +59,19 @@ class LeaseExpiryTest extends ScenarioTest {
     assertThat(loop.awaitResult(job.commitBatch(createBatchId(), 0)).duplicate()).isFalse();
   }
 
+  @Test
+  void endsTheGraceOnceEveryMarkedLeaseIsRenewed() {
+    CheckedTable table = openTable();
+    prepareRewrite(table, merge);
+    table.client.node().pauseNode();
+    loop.advanceTime(Duration.ofMinutes(20));
+    loop.scheduleTask(Duration.ofSeconds(3), table.client.node()::resumeNode);
+
+    CompletableFuture<CleanupResult> pass = startClient().runCleanup(NO_RETENTION);
+    loop.advanceTime(Duration.ofSeconds(12));
+    assertThat(pass).isCompletedWithValueMatching(result -> result.expiredLeaseCount() == 0);
+  }
+
   /** The outage ends at many points of the holder's retry cycle. */
   @Test
   void expiresNothingAfterAnOutageLongerThanTheTimeout() {

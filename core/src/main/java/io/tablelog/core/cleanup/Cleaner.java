@@ -37,7 +37,7 @@ public final class Cleaner {
   }
 
   /**
-   * Runs a pass. If a lease has timed out, the pass lasts at least for the lease grace. A pass that
+   * Runs a pass. If it expires a lease, the pass lasts at least for the lease grace. A pass that
    * finds nothing to do writes nothing. The future fails, and starts no further step, if storage is
    * unavailable, if required metadata is unreadable, or with {@link ClockSkewException}.
    *

@@ -8,6 +8,7 @@ import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.MarkLease;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -58,8 +59,8 @@ final class LeaseExpiry {
             expired ->
                 expired.isEmpty() || context.options().dryRun()
                     ? completedFuture(expired)
-                    : waitForGrace(grace)
-                        .thenCompose(unused -> filterLeases(expired, this::closeLease)));
+                    : waitForGrace(expired, grace, PROBES_PER_GRACE)
+                        .thenCompose(waited -> filterLeases(waited, this::closeLease)));
   }
 
   private CompletableFuture<Boolean> markLease(Lease lease) {
@@ -88,15 +89,30 @@ final class LeaseExpiry {
         : clock.isOld(lease.getMarkedSequence(), timeout);
   }
 
-  /** Counts an interval only after the store accepts a write, so an outage is not counted. */
-  private CompletableFuture<Void> waitForGrace(Duration grace) {
-    return CleanupContext.runInOrder(
-        IntStream.range(0, PROBES_PER_GRACE).boxed().toList(),
-        index ->
-            context
-                .scheduler()
-                .completeAfter(grace.dividedBy(PROBES_PER_GRACE))
-                .thenCompose(unused -> clock.writeProbe()));
+  /**
+   * Yields {@code leases} after the grace, or no lease as soon as all are renewed or closed. Counts
+   * an interval only after the store accepts a write, so an outage is not counted.
+   */
+  private CompletableFuture<List<Lease>> waitForGrace(
+      List<Lease> leases, Duration grace, int remainingProbeCount) {
+    if (remainingProbeCount == 0) {
+      return completedFuture(leases);
+    }
+    return context
+        .scheduler()
+        .completeAfter(grace.dividedBy(PROBES_PER_GRACE))
+        .thenCompose(unused -> clock.writeProbe())
+        .thenCompose(unused -> context.engine().confirmHead())
+        .thenCompose(
+            head ->
+                leases.stream().anyMatch(lease -> isUnrenewed(lease, head))
+                    ? waitForGrace(leases, grace, remainingProbeCount - 1)
+                    : completedFuture(List.of()));
+  }
+
+  private static boolean isUnrenewed(Lease lease, TableState head) {
+    Lease current = head.getLeases().get(lease.getId());
+    return current != null && current.getRenewalCount() == lease.getRenewalCount();
   }
 
   private CompletableFuture<Boolean> closeLease(Lease lease) {

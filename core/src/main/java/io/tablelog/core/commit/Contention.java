@@ -93,7 +93,8 @@ final class Contention {
     if (!serverAddress.isEmpty() || consecutiveLossCount <= LOSSES_WITHOUT_BACKOFF) {
       return Duration.ZERO;
     }
-    Duration limit = BACKOFF_PER_LOSS.multipliedBy((long) consecutiveLossCount - LOSSES_WITHOUT_BACKOFF);
+    Duration limit =
+        BACKOFF_PER_LOSS.multipliedBy((long) consecutiveLossCount - LOSSES_WITHOUT_BACKOFF);
     return scheduler.drawJitter(lostToServer ? Comparators.min(limit, getAttemptTime()) : limit);
   }
 
