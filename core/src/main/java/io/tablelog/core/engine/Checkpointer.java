@@ -14,12 +14,15 @@ import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.log.LogHint;
+import io.tablelog.core.log.LogPacks;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ final class Checkpointer {
   private static final int MAXIMUM_MANIFEST_BYTES_PER_TAIL_BYTE = 6;
 
   private final LogFollower follower;
+  private final LogReader log;
   private final StateLoader loader;
   private final PartStore parts;
   private final EngineSettings settings;
@@ -55,11 +59,13 @@ final class Checkpointer {
 
   Checkpointer(
       LogFollower follower,
+      LogReader log,
       StateLoader loader,
       PartStore parts,
       EngineSettings settings,
       Function<LogRecord, CompletableFuture<CommitResponse>> committer) {
     this.follower = follower;
+    this.log = log;
     this.loader = loader;
     this.parts = parts;
     this.settings = settings;
@@ -73,7 +79,9 @@ final class Checkpointer {
     long sequence = follower.getState().getSequence();
     if (sequence % LogHint.INTERVAL == 0 && hintUpdate.isDone()) {
       hintUpdate =
-          LogHint.writeHint(parts.getObjectStore(), sequence).exceptionally(failure -> null);
+          completedFuture(parts.getObjectStore())
+              .thenComposeAsync(store -> writePackAndHint(store, sequence), scheduler)
+              .exceptionally(failure -> null);
     }
     startIfDue();
   }
@@ -97,6 +105,13 @@ final class Checkpointer {
   /** Returns a future that completes when the running checkpoint and hint update have ended. */
   synchronized CompletableFuture<Void> awaitIdle() {
     return CompletableFuture.allOf(attempt, hintUpdate);
+  }
+
+  /** The pack is written first, because a reader of the hint expects it. */
+  private CompletableFuture<Void> writePackAndHint(ObjectStore store, long sequence) {
+    return LogPacks.writePack(store, log, sequence)
+        .exceptionally(failure -> null)
+        .thenCompose(unused -> LogHint.writeHint(store, sequence));
   }
 
   private CompletableFuture<Boolean> startCheckpoint(boolean automatic) {

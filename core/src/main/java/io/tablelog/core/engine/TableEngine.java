@@ -86,7 +86,7 @@ public final class TableEngine implements TableService {
     versions = new VersionResolver(follower, probe, log, loader);
     history = new HistoryChecker(follower, probe, versions, log, parts);
     reader = new SnapshotReader(follower, probe, versions, log, resources.planQueue());
-    checkpointer = new Checkpointer(follower, loader, parts, settings, this::commitRecord);
+    checkpointer = new Checkpointer(follower, log, loader, parts, settings, this::commitRecord);
     commitLoop =
         new CommitLoop(
             store,

@@ -28,7 +28,7 @@ public final class LogFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
 
   /** One window reaches the head, even if the log grows while the hint is written and read. */
-  private static final int INITIAL_WINDOW_SIZE = 2 * LogHint.INTERVAL;
+  private static final int INITIAL_WINDOW_SIZE = LogHint.INTERVAL + 8;
 
   /** From this backlog on, loading a checkpoint is cheaper than replay. */
   private static final int RELOAD_OBJECT_COUNT = 512;
@@ -150,9 +150,7 @@ public final class LogFollower {
     CompletableFuture<Optional<TableState>> hintedState =
         hinted.thenCompose(
             file ->
-                file.isEmpty()
-                    ? completedFuture(Optional.empty())
-                    : loader.loadFrom(file.get().body().getCheckpoint(), hintedSequence));
+                file.isEmpty() ? completedFuture(Optional.empty()) : loadRecentState(file.get()));
     // The search for the head overlaps the loading of the hinted state.
     CompletableFuture<Long> head = LogSearch.findHead(log, hintedSequence, INITIAL_WINDOW_SIZE);
     return hintedState.thenCompose(
@@ -160,6 +158,12 @@ public final class LogFollower {
             hinted.join().isEmpty()
                 ? openLog(0)
                 : head.thenCompose(sequence -> advanceFrom(loaded, sequence)));
+  }
+
+  private CompletableFuture<Optional<TableState>> loadRecentState(LogFile file) {
+    CheckpointReference checkpoint = file.body().getCheckpoint();
+    log.prefetchPacks(checkpoint.getSequence() + 1, file.getSequence());
+    return loader.loadFrom(checkpoint, file.getSequence());
   }
 
   private CompletableFuture<Void> advanceTo(long sequence) {

@@ -33,7 +33,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
 
   /** Returns the stored form of {@code body}. */
   public static byte[] encodeBody(LogObject body) {
-    byte[] bytes = new byte[BODY_OFFSET + body.getSerializedSize()];
+    byte[] bytes = new byte[computeByteCount(body)];
     try {
       body.writeTo(CodedOutputStream.newInstance(bytes, BODY_OFFSET, body.getSerializedSize()));
     } catch (IOException e) {
@@ -41,6 +41,11 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     }
     ByteBuffer.wrap(bytes).putInt(MAGIC).putInt(FORMAT_VERSION).putLong(computeChecksum(bytes));
     return bytes;
+  }
+
+  /** Returns the length of the stored form of {@code body}. */
+  static int computeByteCount(LogObject body) {
+    return BODY_OFFSET + body.getSerializedSize();
   }
 
   /** Pairs {@code body} with the {@code bytes} that {@link #encodeBody} made of it. */

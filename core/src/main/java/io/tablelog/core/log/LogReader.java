@@ -23,6 +23,9 @@ public final class LogReader {
    */
   private static final int PREFETCH_COUNT = 256;
 
+  /** Fewer objects are not worth the second round of requests that a missing pack costs. */
+  private static final int MIN_PACKED_COUNT = 8;
+
   private final String table;
   private final ObjectStore store;
   private final LogCache cache;
@@ -54,6 +57,26 @@ public final class LogReader {
 
   /** Returns an object that is known to exist. Concurrent calls share one request. */
   public CompletableFuture<LogFile> readFile(long sequence) {
+    return shareRead(sequence, completedFuture(null));
+  }
+
+  /**
+   * Starts to read a range of existing objects near the head from {@link LogPacks}. Reads of that
+   * range wait for the packs, and then request only the objects that those lacked.
+   */
+  public void prefetchPacks(long firstSequence, long lastSequence) {
+    long packEnd = lastSequence - lastSequence % LogPacks.OBJECT_COUNT;
+    long packStart =
+        Math.max(firstSequence, packEnd - LogPacks.SLOT_COUNT * LogPacks.OBJECT_COUNT + 1);
+    if (packEnd - packStart >= MIN_PACKED_COUNT) {
+      CompletableFuture<Void> packs = LogPacks.loadPacks(store, this, packStart, packEnd);
+      for (long sequence = packStart; sequence < packEnd; sequence++) {
+        var unused = shareRead(sequence, packs);
+      }
+    }
+  }
+
+  private CompletableFuture<LogFile> shareRead(long sequence, CompletableFuture<Void> start) {
     LogFile cached = findCached(sequence);
     if (cached != null) {
       return completedFuture(cached);
@@ -64,7 +87,9 @@ public final class LogReader {
       return running;
     }
     Futures.observeOutcome(
-        fetchFile(sequence).whenComplete((file, failure) -> runningReads.remove(sequence)),
+        start
+            .thenCompose(unused -> fetchFile(sequence))
+            .whenComplete((file, failure) -> runningReads.remove(sequence)),
         created::complete,
         created::completeExceptionally);
     return created;

@@ -1,0 +1,113 @@
+package io.tablelog.core.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies of the newest log objects, {@link #OBJECT_COUNT} to a pack, which save a new process most
+ * requests for the log's tail. A pack may be stale, damaged or missing: a copy is used only if the
+ * chain of checksums leads to it from a real log object.
+ */
+public final class LogPacks {
+  /** A pack ends at a multiple of this, where the hint is updated too. */
+  static final int OBJECT_COUNT = LogHint.INTERVAL;
+
+  /** Packs overwrite a ring of this many keys, so they need no cleanup. */
+  static final int SLOT_COUNT = 16;
+
+  /** Larger objects take longer to transfer than to request, so copies would gain little. */
+  private static final int MAX_BYTE_COUNT = 512 << 10;
+
+  private LogPacks() {}
+
+  /** Writes the cached objects that end at {@code lastSequence}, unless they are too large. */
+  public static CompletableFuture<Void> writePack(
+      ObjectStore store, LogReader log, long lastSequence) {
+    List<LogFile> files = new ArrayList<>();
+    long byteCount = 0;
+    while (files.size() < OBJECT_COUNT) {
+      LogFile file = log.findCached(lastSequence - files.size());
+      if (file == null) {
+        break;
+      }
+      files.add(file);
+      byteCount += Integer.BYTES + LogFile.computeByteCount(file.body());
+    }
+    if (files.isEmpty() || byteCount > MAX_BYTE_COUNT) {
+      return completedFuture(null);
+    }
+    ByteBuffer pack = ByteBuffer.allocate((int) byteCount);
+    for (LogFile file : files) {
+      byte[] bytes = LogFile.encodeBody(file.body());
+      pack.putInt(bytes.length).put(bytes);
+    }
+    return store.putObject(getKey(lastSequence), pack.array());
+  }
+
+  /**
+   * Caches the valid copies of the objects from {@code firstSequence} to {@code lastSequence},
+   * which must exist and end a pack. The future never fails.
+   */
+  static CompletableFuture<Void> loadPacks(
+      ObjectStore store, LogReader log, long firstSequence, long lastSequence) {
+    CompletableFuture<OptionalLong> nextChecksum =
+        log.readFile(lastSequence).thenApply(file -> OptionalLong.of(file.checksum()));
+    for (long end = lastSequence; end >= firstSequence; end -= OBJECT_COUNT) {
+      long packEnd = end;
+      long packStart = Math.max(firstSequence, end - OBJECT_COUNT + 1);
+      nextChecksum =
+          nextChecksum.thenCombine(
+              store.getObject(getKey(end)),
+              (checksum, pack) -> cacheCopies(log, pack, packStart, packEnd, checksum));
+    }
+    return nextChecksum.handle((checksum, failure) -> null);
+  }
+
+  /** Returns the checksum of the object before {@code firstSequence}, if all copies are valid. */
+  private static OptionalLong cacheCopies(
+      LogReader log,
+      Optional<StoredObject> pack,
+      long firstSequence,
+      long lastSequence,
+      OptionalLong lastChecksum) {
+    if (pack.isEmpty() || lastChecksum.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    ByteBuffer copies = ByteBuffer.wrap(pack.get().bytes());
+    long expectedChecksum = lastChecksum.getAsLong();
+    for (long sequence = lastSequence; sequence >= firstSequence; sequence--) {
+      Optional<LogFile> file = decodeCopy(copies, sequence);
+      if (file.isEmpty() || file.get().checksum() != expectedChecksum) {
+        return OptionalLong.empty();
+      }
+      expectedChecksum = log.addToCache(file.get()).body().getPreviousChecksum();
+    }
+    return OptionalLong.of(expectedChecksum);
+  }
+
+  private static Optional<LogFile> decodeCopy(ByteBuffer copies, long sequence) {
+    int byteCount = copies.remaining() < Integer.BYTES ? -1 : copies.getInt();
+    if (byteCount < 0 || byteCount > copies.remaining()) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[byteCount];
+    copies.get(bytes);
+    try {
+      return Optional.of(LogFile.decodeBytes(sequence, bytes));
+    } catch (CorruptLogException staleOrDamaged) {
+      return Optional.empty();
+    }
+  }
+
+  private static String getKey(long lastSequence) {
+    return "log_pack_" + lastSequence / OBJECT_COUNT % SLOT_COUNT;
+  }
+}
