@@ -425,6 +425,8 @@
               <showWarnings>true</showWarnings>
               <compilerArgs>
                 <arg>-Werror</arg>
+                <!-- Linking each concatenation at run time slows a new process; see journal/cold-start.md. -->
+                <arg>-XDstringConcat=inline</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
               </compilerArgs>
@@ -478,7 +480,9 @@
                 <id>default-compile</id>
                 <configuration>
                   <proc>none</proc>
-                  <compilerArgs combine.self="override"/>
+                  <compilerArgs combine.self="override">
+                    <arg>-XDstringConcat=inline</arg>
+                  </compilerArgs>
                   <annotationProcessorPaths combine.self="override"/>
                 </configuration>
               </execution>

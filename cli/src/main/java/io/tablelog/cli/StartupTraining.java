@@ -64,6 +64,7 @@ public final class StartupTraining {
             List.of("append", "t", rowsFile, "--writer-id=training", "--batch=1", "--json"),
             List.of("merge", "t", rowsFile, "--on=id", "--no-batch-id"),
             List.of("checkpoint", "t"),
+            List.of("append", "t", rowsFile, "--writer-id=training", "--batch=2"),
             List.of("files", "t", "--where=tag = 'a'", "--json"),
             List.of("query", "SELECT * FROM t WHERE id = 1"),
             List.of("history", "t"),

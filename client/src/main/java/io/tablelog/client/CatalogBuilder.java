@@ -147,6 +147,10 @@ public final class CatalogBuilder {
 
   /** Creates the catalog, without contacting storage or a server. */
   public Catalog build() {
+    String location = objectStore == null ? warehouse : objectStore.getLocation("");
+    if (servers.isEmpty() && location != null) {
+      DirectModeWarmUp.startIfUseful(location);
+    }
     Scheduler clientScheduler = scheduler == null ? SystemScheduler.getInstance() : scheduler;
     String label =
         owner == null

@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Direct mode must not pay for loading gRPC, so it has to run without those jars. */
+/** Direct mode must not pay for gRPC or Protobuf descriptors, which start slowly. */
 @Timeout(120)
 class DirectModeStartTest {
   @TempDir private Path directory;
 
   @Test
-  void runsWithoutGrpcOnTheClassPath() throws Exception {
+  void runsWithoutSlowInitializers() throws Exception {
     List<String> entries = List.of(System.getProperty("java.class.path").split(File.pathSeparator));
     List<String> remaining =
         entries.stream()
@@ -26,6 +26,7 @@ class DirectModeStartTest {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-verbose:class",
                 "-cp",
                 String.join(File.pathSeparator, remaining),
                 DirectWriter.class.getName(),
@@ -34,9 +35,17 @@ class DirectModeStartTest {
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
+    assertThat(output.lines())
+        .anyMatch(line -> line.contains("io.tablelog.core.commit.CommitLoop"))
+        .noneMatch(line -> line.contains("com.google.protobuf.DescriptorProtos"));
     try (Catalog catalog = Catalog.openWarehouse(directory.toString())) {
       assertThat(TestFiles.listFiles(catalog.loadTable("tags"))).hasSize(1);
     }
+  }
+
+  @Test
+  void completesWarmUp() {
+    assertThat(DirectModeWarmUp.appendAndPlan().files()).hasSize(1);
   }
 
   /** Creates a table in the warehouse that its argument names, and appends a file. */

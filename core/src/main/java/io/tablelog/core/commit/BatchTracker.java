@@ -2,6 +2,7 @@ package io.tablelog.core.commit;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.tablelog.core.batch.BatchLookup;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
@@ -27,8 +28,11 @@ final class BatchTracker {
     }
   }
 
-  /** By ascending version. */
-  private final Map<BatchKey, BatchRecord> tailBatches = new LinkedHashMap<>();
+  /**
+   * By ascending version. The keys are encoded, because the first {@code hashCode} of a message
+   * builds the Protobuf descriptors, which would slow a new process's first commit.
+   */
+  private final Map<ByteString, BatchRecord> tailBatches = new LinkedHashMap<>();
 
   private final Cache<Writer, Long> storedMaxima =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAXIMUM_WRITER_COUNT).build();
@@ -51,14 +55,14 @@ final class BatchTracker {
       state
           .tail()
           .listBatchesAfter(coveredSequence)
-          .forEach(batch -> tailBatches.put(batch.getKey(), batch));
+          .forEach(batch -> tailBatches.put(batch.getKey().toByteString(), batch));
       coveredSequence = state.getSequence();
     }
   }
 
   /** Returns the batch's record, if memory or {@code lookup} has it. */
   @Nullable BatchRecord findCommitted(BatchKey key, @Nullable StoredLookup lookup) {
-    BatchRecord recent = tailBatches.get(key);
+    BatchRecord recent = tailBatches.get(key.toByteString());
     return recent != null || lookup == null ? recent : lookup.result().record();
   }
 

@@ -1,7 +1,7 @@
 package io.tablelog.core.commit;
 
+import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.Decision.Postponed;
-import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
@@ -45,7 +45,8 @@ final class Round {
   private final StateTransition transition;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<BatchKey, BatchRecord> acceptedBatches = new HashMap<>();
+  // Keyed by the encoded BatchKey, as in BatchTracker.
+  private final Map<ByteString, BatchRecord> acceptedBatches = new HashMap<>();
   private int byteCount;
 
   Round(
@@ -107,7 +108,7 @@ final class Round {
     if (!pending.hasBatch()) {
       return null;
     }
-    BatchRecord original = acceptedBatches.get(pending.getBatch());
+    BatchRecord original = acceptedBatches.get(pending.getBatch().toByteString());
     if (original == null) {
       original = batches.findCommitted(pending.getBatch(), pending.batchLookup);
     }
@@ -196,7 +197,7 @@ final class Round {
             .build();
     addRecord(LogRecord.newBuilder().setEntry(entry).build());
     entries.add(entry);
-    acceptedBatches.put(entry.getBatch(), TableVersion.createBatchRecord(entry));
+    acceptedBatches.put(entry.getBatch().toByteString(), TableVersion.createBatchRecord(entry));
     return Decision.acceptCommit(entry.getVersion());
   }
 

@@ -11,6 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -55,16 +58,10 @@ final class S3Transport implements AutoCloseable {
   private final S3Settings settings;
   private final String bucket;
   private final EndpointBalancer balancer;
-  private final SdkHttpClient httpClient;
-  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+  private final CompletableFuture<SdkHttpClient> httpClient;
+  private final CompletableFuture<AwsV4HttpSigner> signer;
   private final ScheduledThreadPoolExecutor timeoutScheduler =
-      new ScheduledThreadPoolExecutor(
-          1,
-          task -> {
-            Thread thread = new Thread(task, "tablelog-s3-timeout");
-            thread.setDaemon(true);
-            return thread;
-          });
+      new ScheduledThreadPoolExecutor(1, task -> createDaemon(task, "tablelog-s3-timeout"));
   private volatile Optional<String> lastFailure = Optional.empty();
 
   S3Transport(S3Settings settings, String bucket, int maxConnectionCount) {
@@ -72,19 +69,13 @@ final class S3Transport implements AutoCloseable {
     this.bucket = bucket;
     List<URI> bucketUris = resolveBucketUris(settings, bucket);
     this.balancer = new EndpointBalancer(bucketUris, System::nanoTime);
-    warmUpSigner(bucketUris.get(0));
-    ApacheHttpClient.Builder builder =
-        ApacheHttpClient.builder()
-            .maxConnections(maxConnectionCount)
-            .connectionTimeout(CONNECT_TIMEOUT)
-            .socketTimeout(settings.requestTimeout())
-            .connectionMaxIdleTime(MAX_IDLE_TIME)
-            .expectContinueEnabled(false);
-    if (bucketUris.stream().allMatch(uri -> "http".equals(uri.getScheme()))) {
-      // Avoids the initialization of TLS, which these endpoints do not use.
-      builder.socketFactory(PlainConnectionSocketFactory.INSTANCE);
-    }
-    this.httpClient = builder.build();
+    // A JVM's first client and first signature are slow, so they overlap the caller's own start.
+    Executor newThread = task -> createDaemon(task, "tablelog-s3-start").start();
+    this.httpClient =
+        CompletableFuture.supplyAsync(
+            () -> createHttpClient(bucketUris, settings.requestTimeout(), maxConnectionCount),
+            newThread);
+    this.signer = CompletableFuture.supplyAsync(() -> createSigner(bucketUris.get(0)), newThread);
     timeoutScheduler.setRemoveOnCancelPolicy(true);
   }
 
@@ -100,7 +91,8 @@ final class S3Transport implements AutoCloseable {
       Endpoint endpoint = balancer.acquireEndpoint();
       boolean responded = false;
       try {
-        SdkHttpRequest signed = signRequest(request, endpoint.getBucketUri(), credentials);
+        SdkHttpRequest signed =
+            signRequest(awaitStart(signer), request, endpoint.getBucketUri(), credentials);
         S3Response response = executeRequest(requestName, signed, request, bodyReader);
         responded = true;
         lastFailure =
@@ -130,7 +122,7 @@ final class S3Transport implements AutoCloseable {
   @Override
   public void close() {
     timeoutScheduler.shutdownNow();
-    httpClient.close();
+    var unused = httpClient.thenAccept(SdkHttpClient::close);
   }
 
   /**
@@ -150,11 +142,12 @@ final class S3Transport implements AutoCloseable {
       String requestName, SdkHttpRequest signed, S3Request request, BodyReader bodyReader)
       throws IOException {
     ExecutableHttpRequest call =
-        httpClient.prepareRequest(
-            HttpExecuteRequest.builder()
-                .request(signed)
-                .contentStreamProvider(request.createBodyProvider())
-                .build());
+        awaitStart(httpClient)
+            .prepareRequest(
+                HttpExecuteRequest.builder()
+                    .request(signed)
+                    .contentStreamProvider(request.createBodyProvider())
+                    .build());
     // The socket timeout covers reads only; a write to a paused peer would block forever.
     long timeoutMillis =
         settings.requestTimeout().toMillis() + request.body().length / MIN_UPLOAD_BYTES_PER_MILLI;
@@ -195,14 +188,46 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
-  /**
-   * Signs a request that is never sent. A JVM's first signature initializes its cryptography, which
-   * can overlap the construction of the HTTP client.
-   */
-  private void warmUpSigner(URI bucketUri) {
-    S3Request request = new S3Request(SdkHttpMethod.GET, "unused");
-    timeoutScheduler.execute(
-        () -> signRequest(request, bucketUri, AwsCredentialsIdentity.create("unused", "unused")));
+  private static SdkHttpClient createHttpClient(
+      List<URI> bucketUris, Duration socketTimeout, int maxConnectionCount) {
+    ApacheHttpClient.Builder builder =
+        ApacheHttpClient.builder()
+            .maxConnections(maxConnectionCount)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .socketTimeout(socketTimeout)
+            .connectionMaxIdleTime(MAX_IDLE_TIME)
+            .expectContinueEnabled(false);
+    if (bucketUris.stream().allMatch(uri -> "http".equals(uri.getScheme()))) {
+      // Avoids the initialization of TLS, which these endpoints do not use.
+      builder.socketFactory(PlainConnectionSocketFactory.INSTANCE);
+    }
+    return builder.build();
+  }
+
+  /** Signs a request that is never sent, which initializes the JVM's cryptography. */
+  private AwsV4HttpSigner createSigner(URI bucketUri) {
+    AwsV4HttpSigner created = AwsV4HttpSigner.create();
+    var unused =
+        signRequest(
+            created,
+            new S3Request(SdkHttpMethod.GET, "unused"),
+            bucketUri,
+            AwsCredentialsIdentity.create("unused", "unused"));
+    return created;
+  }
+
+  private static <T> T awaitStart(CompletableFuture<T> component) {
+    try {
+      return component.join();
+    } catch (CompletionException e) {
+      throw new StorageException("Cannot create the S3 client: " + e.getCause(), false, e);
+    }
+  }
+
+  private static Thread createDaemon(Runnable task, String name) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    return thread;
   }
 
   private AwsCredentialsIdentity resolveCredentials() {
@@ -218,7 +243,10 @@ final class S3Transport implements AutoCloseable {
   }
 
   private SdkHttpRequest signRequest(
-      S3Request request, URI bucketUri, AwsCredentialsIdentity credentials) {
+      AwsV4HttpSigner requestSigner,
+      S3Request request,
+      URI bucketUri,
+      AwsCredentialsIdentity credentials) {
     SdkHttpRequest unsigned =
         request
             .http()
@@ -228,7 +256,7 @@ final class S3Transport implements AutoCloseable {
             .encodedPath(
                 bucketUri.getRawPath() + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(request.key()))
             .build();
-    return signer
+    return requestSigner
         .sign(
             SignRequest.builder(credentials)
                 .request(unsigned)
