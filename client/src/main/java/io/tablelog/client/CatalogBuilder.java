@@ -147,10 +147,6 @@ public final class CatalogBuilder {
 
   /** Creates the catalog, without contacting storage or a server. */
   public Catalog build() {
-    String location = objectStore == null ? warehouse : objectStore.getLocation("");
-    if (servers.isEmpty() && location != null) {
-      DirectModeWarmUp.startIfUseful(location);
-    }
     Scheduler clientScheduler = scheduler == null ? SystemScheduler.getInstance() : scheduler;
     String label =
         owner == null
@@ -160,6 +156,9 @@ public final class CatalogBuilder {
         new ClientSettings(
             LeaseOwners.appendTokenSuffix(label, findToken()), leaseTimeout, requestTimeout);
     ObjectStore store = openStore();
+    if (servers.isEmpty()) {
+      DirectModeWarmUp.startIfUseful(store.getLocation(""));
+    }
     Map<String, GrpcConnection> connections = new LinkedHashMap<>();
     for (String server : servers) {
       connections.put(

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.http.NoHttpResponseException;
 import org.apache.http.conn.socket.PlainConnectionSocketFactory;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -69,6 +70,8 @@ final class S3Transport implements AutoCloseable {
     this.bucket = bucket;
     List<URI> bucketUris = resolveBucketUris(settings, bucket);
     this.balancer = new EndpointBalancer(bucketUris, System::nanoTime);
+    // SLF4J prints a warning if one thread logs while another initializes it.
+    var unused = LoggerFactory.getILoggerFactory();
     // A JVM's first client and first signature are slow, so they overlap the caller's own start.
     Executor newThread = task -> createDaemon(task, "tablelog-s3-start").start();
     this.httpClient =
