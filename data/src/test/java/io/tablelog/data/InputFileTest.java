@@ -98,7 +98,7 @@ class InputFileTest extends WarehouseTest {
             "a.jsonl", "{\"id\": 1, \"price\": 1.00000000000000000001}\n", "column 'price'"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"extra\": 5}\n", "no column 'extra'"),
         Arguments.of("a.jsonl", "{\"id\": 1, \"Id\": 2}\n", "repeats the key"),
-        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "of line 2"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "non-blank line 2"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{}\n", "row 2, column 'id'"),
         Arguments.of("a.jsonl", "[{\"id\": 1}]\n", "not a JSON object"),
         Arguments.of("a.parquet", "id\n1\n", "not a Parquet file"),

@@ -38,7 +38,8 @@ final class InputFileOpener {
   }
 
   InputFile openFile(Path path) {
-    checkArgument(Files.isRegularFile(path), "%s does not exist or is not a regular file", path);
+    checkArgument(
+        Files.isRegularFile(path), "%s does not exist or is not a regular local file", path);
     String format = options.format().isEmpty() ? getFormat(path) : options.format();
     // The footer's reader names a file that is not Parquet more clearly than DuckDB does.
     ParquetFooter footer = format.equals("parquet") ? ParquetFooter.readFile(path) : null;

@@ -119,7 +119,7 @@ public final class InputRows {
     if (json.find()) {
       // DuckDB's line number is one too high.
       cause =
-          "Malformed JSON at byte %s of line %s: %s Each line must hold one whole object."
+          "Malformed JSON at byte %s of non-blank line %s: %s Each line must hold one whole object."
               .formatted(json.group(1), Long.parseLong(json.group(2)) - 1, json.group(3).strip());
     }
     return new IllegalArgumentException(label + ": " + cause, failure);
