@@ -15,7 +15,6 @@ from pathlib import Path
 from harness import SPARK_JAR, resolve_classpath, start_cluster
 from pyspark.sql import SparkSession
 
-CORE_COUNT = 8
 ROW_COUNT = 20_000_000
 SCAN_REPEAT_COUNT = 3
 STREAM_COUNT = 8
@@ -47,6 +46,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("empty_directory", type=Path)
 parser.add_argument("suite", choices=["batch", "streams"])
 parser.add_argument("--rounds", type=int, default=3, help="timed rounds, after one to warm up")
+parser.add_argument("--threads", type=int, default=8, help="Spark's task threads")
 parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS, help="for batch")
 arguments = parser.parse_args()
 work_directory = arguments.empty_directory.resolve()
@@ -56,12 +56,12 @@ samples = collections.defaultdict(lambda: collections.defaultdict(list))
 def start_spark(bucket):
     endpoint = os.environ["AWS_ENDPOINT_URL"]
     settings = {
-        "spark.driver.memory": "12g",
+        "spark.driver.memory": f"{arguments.threads * 1536}m",
         "spark.driver.extraClassPath": ":".join([str(SPARK_JAR), *resolve_classpath("peer-classpath")]),
         "spark.local.dir": work_directory,
         "spark.ui.enabled": "false",
         "spark.ui.showConsoleProgress": "false",
-        "spark.sql.shuffle.partitions": 2 * CORE_COUNT,
+        "spark.sql.shuffle.partitions": 2 * arguments.threads,
         "spark.sql.parquet.compression.codec": "zstd",
         "spark.sql.streaming.numRecentProgressUpdates": 10_000,
         "spark.sql.warehouse.dir": f"s3a://{bucket}/delta",
@@ -89,7 +89,7 @@ def start_spark(bucket):
     for catalog in ("tablelog", "stale", "direct"):
         settings[f"spark.sql.catalog.{catalog}"] = "io.tablelog.spark.TablelogCatalog"
         settings[f"spark.sql.catalog.{catalog}.warehouse"] = os.environ["TABLELOG_WAREHOUSE"]
-    session = SparkSession.builder.master(f"local[{CORE_COUNT}]").config(map=settings).getOrCreate()
+    session = SparkSession.builder.master(f"local[{arguments.threads}]").config(map=settings).getOrCreate()
     session.sparkContext.setLogLevel("ERROR")
     return session
 
