@@ -8,7 +8,6 @@ import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,7 +49,7 @@ final class RowSelection implements Closeable {
       ParquetFileReader file,
       MessageType columns,
       FilterCompat.Filter filter,
-      Map<BlockMetaData, RowInterval> intervals) {
+      IdentityHashMap<BlockMetaData, RowInterval> intervals) {
     this.file = file;
     file.setRequestedSchema(columns);
     Set<ColumnPath> paths =
@@ -79,12 +78,12 @@ final class RowSelection implements Closeable {
    * the same share of its rows, so that several tasks can read one row group. A row group without
    * offset indexes cannot be divided, and belongs to the split that has its first row.
    */
-  static Map<BlockMetaData, RowInterval> findIntervals(
+  static IdentityHashMap<BlockMetaData, RowInterval> findIntervals(
       List<BlockMetaData> groups, long fileByteCount, long offset, long length) {
     long fileRowCount = groups.stream().mapToLong(BlockMetaData::getRowCount).sum();
     long start = scaleOffset(offset, fileRowCount, fileByteCount);
     long end = scaleOffset(offset + length, fileRowCount, fileByteCount);
-    Map<BlockMetaData, RowInterval> intervals = new IdentityHashMap<>();
+    IdentityHashMap<BlockMetaData, RowInterval> intervals = new IdentityHashMap<>();
     for (BlockMetaData group : groups) {
       long rowCount = group.getRowCount();
       if (group.getColumns().stream().allMatch(chunk -> chunk.getOffsetIndexReference() != null)) {
