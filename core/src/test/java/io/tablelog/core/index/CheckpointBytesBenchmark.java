@@ -162,7 +162,8 @@ public final class CheckpointBytesBenchmark {
     Upload upload = new Upload(leaseIds.get(writerIndex), 1 + commitCount++ / leaseIds.size());
     List<DataFile> files =
         Stream.generate(
-                () -> SyntheticTable.createFile(random.nextInt(partitionCount), upload, random))
+                () ->
+                    SyntheticTable.createFile(random.nextInt(partitionCount), () -> upload, random))
             .limit(2)
             .toList();
     DataChange.Builder change =

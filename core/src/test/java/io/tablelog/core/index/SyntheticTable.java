@@ -8,6 +8,7 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.schema.Value;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -28,16 +29,16 @@ final class SyntheticTable {
   }
 
   static DataFile createFile(long partition, long uploadNumber, RandomGenerator random) {
-    return createFile(partition, new Upload(1 + random.nextInt(300), uploadNumber), random);
+    return createFile(partition, () -> new Upload(1 + random.nextInt(300), uploadNumber), random);
   }
 
-  static DataFile createFile(long partition, Upload upload, RandomGenerator random) {
+  static DataFile createFile(long partition, Supplier<Upload> upload, RandomGenerator random) {
     double key = random.nextDouble(1 - KEY_WIDTH);
     long id = random.nextLong(1L << 40);
     long timestamp = 1_800_000_000_000_000L + random.nextLong(1L << 40);
     int tag = random.nextInt(100_000, 800_000);
     return DataFile.builder()
-        .setPath(upload.createDataKey(HexFormat.of().toHexDigits(random.nextLong())))
+        .setPath(upload.get().createDataKey(HexFormat.of().toHexDigits(random.nextLong())))
         .setByteCount(random.nextLong(1 << 29))
         .setRowCount(random.nextLong(1, 1 << 22))
         .addPartitionValue(PARTITION_FIELD, Value.ofLong(partition))
