@@ -130,6 +130,18 @@ class WriteTest extends SparkFixture {
   }
 
   @Test
+  void recordsThePartitionsOfACountFromTheLogAsRead() {
+    runSql("INSERT INTO t SELECT id, 'large', 0 FROM range(100000)");
+    String insert =
+        "INSERT INTO t SELECT run_hook(id), 'total', int((SELECT count(*) FROM t WHERE p = 'large')) FROM range(1)";
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 'b', 50)"));
+    runSql(insert);
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 'large', 50)"));
+    assertThatThrownBy(() -> runSql(insert)).isInstanceOf(CommitConflictException.class);
+    assertThat(queryRows("SELECT v FROM t WHERE p = 'total'")).containsExactly("100000");
+  }
+
+  @Test
   void blindRerunsCommitNothing() throws Exception {
     for (int run = 0; run < 2; run++) {
       spark
