@@ -35,3 +35,12 @@ exact; times are noisy. The warm cache is 32 MB. All reads of a lookup are in tw
 | 2,600,000 | 300 | 300 | 110,000 | 175 ms | 4.0 | 31.3 | 1.7 KB | 18.4 | 0.6 | 0.0 |
 
 The weak case is the second: each one-use writer costs about nine parallel 16 KB reads.
+
+## End to end
+
+`experiments/scale/run-batch-history` repeats the retries through the client, a server and the simulator, at
+78 million batches. [scale.md](../docs/scale.md#retries-of-old-batches) has the figures. Its table takes under ten minutes to
+write, because it bypasses the commit loop, where each one-use writer would cost a search of the runs.
+
+The first counter reported chains of up to 6 GETs, where the code allows 2. It counted a hedge as a later
+read, and a hedge of the previous retry as an earlier one. Counting each distinct read once gave 2.

@@ -104,3 +104,20 @@ The preload of 50 million files took 160 s, with generation, staging and checkpo
 
 The last phase spends the credit of the merges before it. The bound is amortized, and does not hold for
 every window.
+
+## The ratio over a table's life
+
+A 100 s run at 50 million files wrote 55.8 times its log bytes, and nobody had measured the amortized
+ratio. `CheckpointBytesBenchmark` now does: 3.1 at 5 million files and 3.8 at 50 million, both after the
+two changes below. I had expected the manifests to dominate, but they are about 0.7 of the 4.1 at full size.
+
+| Change | Own effect |
+|---|---|
+| Tier merges spend at most 64 MiB of saved credit per checkpoint, not 512 MiB | The same 100 s run writes 16.2 times its log. The preload's pending merges are spread, not removed. |
+| The trigger by object count waits until the tail is a sixth of the manifest | With one commit per object at 50 million files the ratio is 9.7. Without the rule, the manifest alone would be about 15 times the tail, by arithmetic. |
+
+The second rule lengthens the tail that a new process reads on such a table, to about 350 objects. A
+two-level manifest would avoid that, at one more round trip for every cold plan.
+
+Evenly spread appends at 50 million files use all the credit, and the depth reaches 28. More credit would
+lower it, but the phase of single commits has no room left under 10.
