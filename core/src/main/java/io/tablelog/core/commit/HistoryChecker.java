@@ -161,7 +161,7 @@ public final class HistoryChecker {
                     firstSequence,
                     state.getSequence(),
                     file -> checkObject(readSet, afterVersion, file, conflict)),
-            parts.getScheduler().getBackgroundExecutor())
+            parts.getScheduler().getUrgentExecutor())
         .thenApply(unused -> Optional.ofNullable(conflict.get()));
   }
 

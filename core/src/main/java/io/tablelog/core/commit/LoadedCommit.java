@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import io.tablelog.core.file.Partition;
 import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -54,7 +55,7 @@ record LoadedCommit(
     return Futures.recoverFailure(
         files.thenApplyAsync(
             loaded -> createCommit(request, loaded, null),
-            parts.getScheduler().getBackgroundExecutor()),
+            parts.getScheduler().getUrgentExecutor()),
         DamagedPartException.class,
         damage -> completedFuture(createCommit(request, ChangedFiles.NONE, damage)));
   }
@@ -92,8 +93,11 @@ record LoadedCommit(
             path,
             change.getImportLocation());
       } else if (change.getKind() != DataChange.Kind.RESTORE) {
-        keyDigests.merge(
-            RequestValidator.parseKey(path, Upload.DATA_PREFIX), Upload.hashKey(path), Long::sum);
+        Upload upload = file.findUpload();
+        if (upload == null) {
+          throw RequestValidator.createKeyException(path, Upload.DATA_PREFIX);
+        }
+        keyDigests.merge(upload, Upload.hashKey(path), Long::sum);
       }
     }
     return keyDigests.entrySet().stream()
@@ -109,8 +113,13 @@ record LoadedCommit(
 
   private static @Nullable List<Integer> findPartitionFieldIds(ChangedFiles files) {
     List<Integer> fieldIds = null;
+    Partition partition = null;
     for (DataFile file : files.getAdded()) {
-      List<Integer> fileFieldIds = file.getPartition().getFieldIds();
+      if (partition != null && file.isInPartition(partition)) {
+        continue;
+      }
+      partition = file.getPartition();
+      List<Integer> fileFieldIds = partition.getFieldIds();
       requireCondition(
           fieldIds == null || fieldIds.equals(fileFieldIds),
           "The added files have different partition fields: %s and %s",

@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
@@ -16,7 +17,7 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class ReadSet {
   private final long readVersion;
   private final boolean restores;
   private final List<BoundPredicate> predicates;
-  private final Set<DataFile> removedFiles;
+  private final SortedSet<DataFile> removedFiles;
   private final @Nullable Range<DataFile> removedRange;
   private final @Nullable Range<Partition> removedPartitions;
 
@@ -38,8 +39,9 @@ final class ReadSet {
         restores
             ? List.of(BoundPredicate.ALWAYS_TRUE)
             : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
-    removedFiles = ImmutableSet.copyOf(files.getRemoved());
-    removedRange = removedFiles.isEmpty() ? null : Range.encloseAll(removedFiles);
+    // A staged list is already sorted, so this takes one comparison per file.
+    removedFiles = ImmutableSortedSet.copyOf(files.getRemoved());
+    removedRange = removedFiles.isEmpty() ? null : Range.closed(removedFiles.first(), removedFiles.last());
     removedPartitions =
         removedRange == null
             ? null
@@ -99,7 +101,7 @@ final class ReadSet {
   }
 
   /**
-   * Concurrent jobs usually work on other partitions, which two comparisons show without a hash.
+   * Concurrent jobs usually work on other partitions, which two comparisons show without a search.
    */
   private boolean removesFile(DataFile file) {
     return removedRange != null && removedRange.contains(file) && removedFiles.contains(file);

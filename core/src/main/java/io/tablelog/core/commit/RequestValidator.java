@@ -70,10 +70,12 @@ final class RequestValidator {
   static Upload parseKey(String key, String prefix) {
     return Upload.parseKey(key)
         .filter(upload -> key.startsWith(prefix))
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "path=%s is not of the form %s<lease>/<upload>/<name>".formatted(key, prefix)));
+        .orElseThrow(() -> createKeyException(key, prefix));
+  }
+
+  static IllegalArgumentException createKeyException(String key, String prefix) {
+    return new IllegalArgumentException(
+        "path=%s is not of the form %s<lease>/<upload>/<name>".formatted(key, prefix));
   }
 
   private static void validateEntry(Entry entry) {

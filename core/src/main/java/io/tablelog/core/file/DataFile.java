@@ -84,6 +84,16 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return PathCodec.readPath(seekPath());
   }
 
+  /** Returns the upload that holds this file, or null unless its path is a data key. */
+  public @Nullable Upload findUpload() {
+    Upload upload = PathCodec.findUpload(seekPath());
+    if (upload != null) {
+      return upload;
+    }
+    String path = getPath();
+    return path.startsWith(Upload.DATA_PREFIX) ? Upload.parseKey(path).orElse(null) : null;
+  }
+
   /** Returns whether the Parquet schema has field ids. Otherwise columns match by name. */
   public boolean hasFieldIds() {
     return seekFlags().readByte() == HAS_FIELD_IDS;

@@ -1,5 +1,6 @@
 package io.tablelog.core.file;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -58,6 +59,11 @@ final class PathCodec {
             ? HexFormat.of().formatHex(reader.bytes, offset, reader.position)
             : new String(reader.bytes, offset, reader.position - offset, UTF_8);
     return upload == null ? text : upload.createDataKey(text);
+  }
+
+  /** Returns the upload of a data key that ends in {@code .parquet}, and otherwise null. */
+  static @Nullable Upload findUpload(ByteReader reader) {
+    return reader.readByte() == VERBATIM ? null : readUpload(reader);
   }
 
   static void skipPath(ByteReader reader) {

@@ -94,8 +94,7 @@ public final class FileSets {
                   set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
               .thenCompose(
                   parts ->
-                      Work.computeValue(
-                          store, true, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
+                      Work.computeUrgently(store, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
         });
   }
 
@@ -120,7 +119,7 @@ public final class FileSets {
         reference.getByteCount(),
         PartCodec.MAX_BYTE_COUNT);
     return PartCodec.loadPart(reference, store, LoadPriority.INTERACTIVE)
-        .thenCompose(part -> Work.computeValue(store, true, () -> checkPart(reference, part)));
+        .thenCompose(part -> Work.computeUrgently(store, () -> checkPart(reference, part)));
   }
 
   private static FilePart checkPart(PartReference reference, FilePart part) {

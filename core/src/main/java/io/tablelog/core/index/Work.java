@@ -23,6 +23,11 @@ final class Work {
     return runTask(store, isLong, () -> CompletableFuture.completedFuture(task.get()));
   }
 
+  /** Runs a long computation that a commit waits for, ahead of scans and checkpoints. */
+  static <T> CompletableFuture<T> computeUrgently(PartStore store, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, store.getScheduler().getUrgentExecutor());
+  }
+
   static <T> CompletableFuture<T> runInBackground(
       PartStore store, Supplier<CompletableFuture<T>> task) {
     return CompletableFuture.completedFuture(task)
