@@ -1,10 +1,10 @@
 package io.tablelog.core.commit;
 
-import io.tablelog.core.file.Partition;
 import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.ConsumedUpload;
 import io.tablelog.core.format.DataChange;

@@ -1,7 +1,7 @@
 package io.tablelog.core.commit;
 
-import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import io.tablelog.core.expression.BoundPredicate;
@@ -41,7 +41,8 @@ final class ReadSet {
             : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
     // A staged list is already sorted, so this takes one comparison per file.
     removedFiles = ImmutableSortedSet.copyOf(files.getRemoved());
-    removedRange = removedFiles.isEmpty() ? null : Range.closed(removedFiles.first(), removedFiles.last());
+    removedRange =
+        removedFiles.isEmpty() ? null : Range.closed(removedFiles.first(), removedFiles.last());
     removedPartitions =
         removedRange == null
             ? null

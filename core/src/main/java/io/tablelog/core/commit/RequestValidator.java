@@ -64,13 +64,10 @@ final class RequestValidator {
   }
 
   static Upload parseMetadataKey(PartReference part) {
-    return parseKey(part.getKey(), Upload.METADATA_PREFIX);
-  }
-
-  static Upload parseKey(String key, String prefix) {
+    String key = part.getKey();
     return Upload.parseKey(key)
-        .filter(upload -> key.startsWith(prefix))
-        .orElseThrow(() -> createKeyException(key, prefix));
+        .filter(upload -> key.startsWith(Upload.METADATA_PREFIX))
+        .orElseThrow(() -> createKeyException(key, Upload.METADATA_PREFIX));
   }
 
   static IllegalArgumentException createKeyException(String key, String prefix) {

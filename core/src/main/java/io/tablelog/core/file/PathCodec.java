@@ -1,6 +1,5 @@
 package io.tablelog.core.file;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import com.google.common.base.Utf8;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a path. A data key is reduced to its upload and its unique id. */
 final class PathCodec {

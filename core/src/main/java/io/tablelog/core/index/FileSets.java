@@ -94,7 +94,8 @@ public final class FileSets {
                   set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
               .thenCompose(
                   parts ->
-                      Work.computeUrgently(store, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
+                      Work.computeUrgently(
+                          store, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
         });
   }
 

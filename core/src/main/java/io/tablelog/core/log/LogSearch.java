@@ -59,14 +59,18 @@ public final class LogSearch {
     // Most searches are for recent positions, which cached objects bound without any request.
     long below = 0;
     long satisfying = headSequence + 1;
-    for (long step = 1; satisfying - step > below; step *= 2) {
-      LogFile cached = log.findCached(satisfying - step);
+    // The highest probe that did not satisfy the condition, or was not cached.
+    long floor = 0;
+    for (long step = 1; satisfying - floor > 1; step = Math.min(2 * step, satisfying)) {
+      long probe = Math.max(satisfying - step, (floor + satisfying) >>> 1);
+      LogFile cached = log.findCached(probe);
       if (cached == null) {
-        break;
+        floor = probe;
       } else if (condition.test(cached.body())) {
-        satisfying -= step;
+        satisfying = probe;
       } else {
-        below = satisfying - step;
+        below = probe;
+        floor = probe;
       }
     }
     return searchRange(
