@@ -8,6 +8,7 @@ import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -127,11 +128,28 @@ final class RoutedCall<R> {
     if (direct == null) {
       failWithLastError();
     } else if (order.stream().anyMatch(ServerMonitor::mayBeStalled)) {
+      sendToLastHeardServer();
       scheduler.scheduleTask(
           scheduler.drawJitter(DIRECT_JITTER), () -> waitForStalledServers(direct));
     } else {
       scheduler.scheduleTask(scheduler.drawJitter(DIRECT_JITTER), () -> sendDirectly(direct));
     }
+  }
+
+  /** A server that has just taken over may stall briefly, and then finds the request waiting. */
+  private void sendToLastHeardServer() {
+    ServerMonitor server =
+        Collections.max(
+            order,
+            (first, second) ->
+                Long.signum(first.getLastAnswerNanos() - second.getLastAnswerNanos()));
+    synchronized (this) {
+      if (!server.mayBeStalled() || pendingServers.contains(server)) {
+        return;
+      }
+      pendingServers.add(server);
+    }
+    sendToServer(server);
   }
 
   /**

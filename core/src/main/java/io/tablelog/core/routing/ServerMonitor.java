@@ -44,6 +44,7 @@ final class ServerMonitor {
   private int silentCheckCount;
   private long pingNanos;
   private long lastProbeNanos;
+  private volatile long lastAnswerNanos;
   private long storageFailingUntilNanos;
   private long nextCopyNanos;
   private volatile long demotedUntilNanos;
@@ -60,6 +61,7 @@ final class ServerMonitor {
     this.demotedUntilNanos = scheduler.getNanoTime();
     this.recoveringUntilNanos = demotedUntilNanos;
     this.stalledUntilNanos = demotedUntilNanos;
+    this.lastAnswerNanos = demotedUntilNanos;
     this.storageFailingUntilNanos = demotedUntilNanos;
     this.nextCopyNanos = demotedUntilNanos;
   }
@@ -99,6 +101,10 @@ final class ServerMonitor {
     demotedUntilNanos = scheduler.getNanoTime() + DEMOTION_PERIOD.toNanos();
   }
 
+  long getLastAnswerNanos() {
+    return lastAnswerNanos;
+  }
+
   synchronized void recordStorageFailure() {
     storageFailingUntilNanos = scheduler.getNanoTime() + STORAGE_FAILURE_PERIOD.toNanos();
   }
@@ -132,6 +138,7 @@ final class ServerMonitor {
 
   synchronized void recordAnswer() {
     hasAnswered = true;
+    lastAnswerNanos = scheduler.getNanoTime();
     silentCheckCount = 0;
   }
 

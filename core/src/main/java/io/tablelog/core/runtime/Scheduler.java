@@ -29,7 +29,7 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} after {@code delay}. */
   Cancellable scheduleTask(Duration delay, Runnable task);
 
-  /** Returns how many tasks of {@link #execute} can run at once. */
+  /** Returns how many threads of {@link #execute} a queue of computations may occupy. */
   default int getThreadCount() {
     return 1;
   }

@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The scheduler of a real process. Its threads are daemons, shared by all users in the JVM. */
 public final class SystemScheduler implements Scheduler {
+  /** Keeps commits and timers running while plans occupy {@link #getThreadCount} threads. */
+  private static final int SPARE_THREAD_COUNT = 2;
+
   private static final SystemScheduler INSTANCE = new SystemScheduler();
 
   private final ScheduledThreadPoolExecutor timer =
@@ -65,7 +68,7 @@ public final class SystemScheduler implements Scheduler {
 
   @Override
   public int getThreadCount() {
-    return foreground.getCorePoolSize();
+    return foreground.getCorePoolSize() - SPARE_THREAD_COUNT;
   }
 
   @Override
@@ -83,7 +86,7 @@ public final class SystemScheduler implements Scheduler {
   }
 
   private static ThreadPoolExecutor createForegroundPool() {
-    int threadCount = countThreads(1);
+    int threadCount = countThreads(1) + SPARE_THREAD_COUNT;
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,

@@ -176,6 +176,18 @@ class ServerRouterTest {
   }
 
   @Test
+  void sendsToTheLastHeardServerWhileAllAreSilent() {
+    servers.get(0).paused = true;
+    assertThat(commitWithin(450)).isEqualTo(1);
+    servers.forEach(server -> server.paused = true);
+    CompletableFuture<CommitResponse> stalled = service.submitCommit(COMMIT);
+    scheduler.runFor(Duration.ofMillis(2900));
+    assertThat(stalled).isNotDone();
+    servers.get(1).paused = false;
+    assertThat(commitWithin(65)).isEqualTo(1);
+  }
+
+  @Test
   void movesAStarvedDirectCommitToARecoveredServer() {
     servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
     direct.paused = true;
