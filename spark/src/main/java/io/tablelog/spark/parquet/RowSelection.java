@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.filter2.compat.FilterCompat;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -25,6 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of a file that hold the rows of one split that may match a filter. */
 final class RowSelection implements Closeable {
+  /** After a skip, Spark 4.1's decoders of the delta encodings return wrong values. */
+  @SuppressWarnings("deprecation") // Writers of format version 1 still use these encodings.
+  private static final Set<Encoding> SKIPPABLE_ENCODINGS =
+      Set.of(
+          Encoding.PLAIN,
+          Encoding.PLAIN_DICTIONARY,
+          Encoding.RLE_DICTIONARY,
+          Encoding.RLE,
+          Encoding.BIT_PACKED);
+
   private final ParquetFileReader file;
   private final Queue<SelectedRows> remainingGroups = new ArrayDeque<>();
 
@@ -57,7 +68,7 @@ final class RowSelection implements Closeable {
     List<BlockMetaData> groups = file.getRowGroups();
     for (int index = 0; index < groups.size(); index++) {
       RowRanges rows = requireNonNull(intervals.get(groups.get(index))).toRanges();
-      if (FilterCompat.isFilteringRequired(filter)) {
+      if (FilterCompat.isFilteringRequired(filter) && canSkipRows(groups.get(index))) {
         rows =
             RowRanges.intersection(
                 rows,
@@ -75,8 +86,8 @@ final class RowSelection implements Closeable {
 
   /**
    * Returns the rows of a split, by row group. A split that covers a share of the file's bytes has
-   * the same share of its rows, so that several tasks can read one row group. A row group without
-   * offset indexes cannot be divided, and belongs to the split that has its first row.
+   * the same share of its rows, so that several tasks can read one row group. A row group that
+   * cannot be divided belongs to the split that has its first row.
    */
   static IdentityHashMap<BlockMetaData, RowInterval> findIntervals(
       List<BlockMetaData> groups, long fileByteCount, long offset, long length) {
@@ -86,7 +97,7 @@ final class RowSelection implements Closeable {
     IdentityHashMap<BlockMetaData, RowInterval> intervals = new IdentityHashMap<>();
     for (BlockMetaData group : groups) {
       long rowCount = group.getRowCount();
-      if (group.getColumns().stream().allMatch(chunk -> chunk.getOffsetIndexReference() != null)) {
+      if (canSkipRows(group)) {
         if (Math.max(start, 0) < Math.min(end, rowCount)) {
           intervals.put(group, new RowInterval(Math.max(start, 0), Math.min(end, rowCount)));
         }
@@ -97,6 +108,14 @@ final class RowSelection implements Closeable {
       end -= rowCount;
     }
     return intervals;
+  }
+
+  private static boolean canSkipRows(BlockMetaData group) {
+    return group.getColumns().stream()
+        .allMatch(
+            chunk ->
+                chunk.getOffsetIndexReference() != null
+                    && SKIPPABLE_ENCODINGS.containsAll(chunk.getEncodings()));
   }
 
   private static long scaleOffset(long offset, long rowCount, long byteCount) {
