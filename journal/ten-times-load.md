@@ -1,0 +1,58 @@
+# Ten times the load
+
+## Problem
+
+`kobalt-10x.json` did not finish in one run of two, and the other had an append p99 of 18.6 s and deleted 49% of the garbage. Plain storage
+requests took up to 5.7 s, and nobody had isolated the cause.
+
+The workload concentrates its bulk work. Two hundred merges commit between 180 and 240 s, and the last of them pins every removed file until
+240 s. Cleanup must therefore list 10 million outputs and delete 10 million inputs in the last minute, which includes a 5 s outage: about
+250,000 keys a second. The table's disks take 14 GB, so it runs on one storage node, and that node's restart at 120 s is a 15 s outage.
+
+## Method
+
+Each run recorded CPU and memory per process and second, safepoint logs, and async-profiler samples in 20 s files. The runs in this section
+had 14 cores of a 32-core virtual machine that other work kept at a load average near 65. A run takes ten minutes, so each has several
+changes. The gains below are those that a change's own counter or profile shows; none was confirmed by alternating runs.
+
+## Causes
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| Plain requests took seconds once merges staged their lists. | The storage node had the serial collector and a heap of about 100 MB, so it ran a full collection every few hundred milliseconds. | G1 in clusters of up to 24 nodes. The heap grows to 2 GB, and shrinks when idle. | Paused for 1.3 to 5.5 s of each 10 s before, and at most 0.27 s after |
+| The generator paused for up to 3.2 s. | A transaction kept five objects per file: 90 million for 200 merges. | `FilesByPath` keeps encoded blocks and one table of longs. | Live heap at 120 s: about 7.6 to 4.6 GB |
+| An outage cost the generator 0.5 cores for 40 s afterwards. | Each 10 ms started another thread that retried its file creations. | At most four calls at a time. | Not measured alone |
+| Plans stayed unanswered for 60 s after a server's restart. | Reads returned to it after 4 s, and it needs 20 to 40 s to load 50 million files. | Reads stay away while their copies lag by over 1 s. | Not measured alone |
+| One pass took 67 s, and the next started at 270 s. | A pass made one retention decision, and then waited for its listings and for the lease grace. | The decision and the deletion repeat every 5 s meanwhile. | Deleted ratio 0.05 to 0.84, with half of the dashboards in the second run |
+| Steps of 100,000 files ran one after another. | Each is about ten round trips, which bounds a pass near 90,000 files/s. | Eight steps overlap, with 64 requests in flight. Progress is still recorded in order. | 210,000 files/s, limited by the simulator |
+| DeleteObjects cost 19 µs per key. | Both Paxos phases read each key, one JNI call at a time, and the response repeated every key. | One multi-get in the prepare phase, none in the accept phase, quiet responses, and four batches at a time. | About 12 µs per key, compaction included |
+| Deletion began 15 s after the last pin ended. | The garbage chain was read in windows that each waited for their slowest request. | A sliding window, and more entry points. | Not measured alone |
+| Nearly every pass lasted 17 s. | With 30 s leases, a pass marks some live lease, and it waited for the whole grace after the renewal. | The wait ends once all marked leases are renewed. | Passes of `hot-partitions.json` take 2 to 5 s |
+| Appends stalled for 0.9 to 1.6 s at 50 s. | Forty compactions in one round each validated and hashed the inline lists of the others. | Trust verified lists, and compare with the removed range first. | COMPACTION_GAIN |
+| A merge's commit spent 80 to 450 ms in one step. | A regular expression per added path, and a hash set of the removed files. | Read the upload from the encoding, and keep the sorted list. | That step: 66 to 163 ms before and 16 to 38 after, once compiled; 264 to 454 and 31 to 165 in the first seven merges |
+| Half of the merges spent 80 ms more in the history check. | The search for the read version stepped past the cached log objects, and then searched the whole log. | Bisect the cached objects first. | Not measured alone |
+
+The bounds on plans in progress and the faster key lookups arrived during the same runs; see the journal entries on plans and on the index.
+Before them, the 30,000 plans that queue during the 15 s outage kept both servers saturated for over 40 s.
+
+## Wrong guesses
+
+- **RocksDB write stalls.** The headers moved to universal compaction with higher level-0 limits before any run had reached the deletions.
+  No run's log shows a stall, with either setting, so that change has no measured gain.
+- **A pause goal of 10 ms for the storage node.** G1 shrank the young generation, and each of 25 pauses a second still copied the same
+  responses in transit: up to 2.4 s of each 10 s. The default goal pauses less.
+- **G1 for the generator.** It saved about one core, but paused for up to 1.7 s of each 10 s while merges staged. Shenandoah stays.
+- **Pacing cleanup against foreground latency.** Not built: the delays came from the simulator's collector, not from the number of requests.
+- **Heaps of 21 GB.** Until checkpoints cancel them, removed and added files are all in the index: up to 70 million, or 9.5 GB. That is the
+  whole part cache of such a heap, and the restarted server kept decoding parts until the run ended.
+
+## Low deleted shares in short workloads
+
+| Workload | Before | Now | Explanation |
+|---|---|---|---|
+| `hot-partitions.json` | 73% | 100% of 7,337 | Real. Passes waited for the lease grace, so closed leases were listed only every 20 to 30 s. |
+| `large-batches.json` | 0% | 6 of 8 | The only garbage is a few reruns. The checker assumes that their shared lease ends 30 s after the attempt, but it rotates after 30 to 45 s and at the next use. This is inferred from the code. |
+| `many-tables.json` | 64% | Not rerun | A pass starts every 60 s, and the checker allows 30 s. |
+
+A pass that once failed with `VersionUnavailableException` was most likely a full sweep, the only part of a pass that reads a version: a
+concurrent pass can expire that version. The sweep now continues from a later head.
