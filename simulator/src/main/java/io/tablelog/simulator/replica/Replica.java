@@ -36,6 +36,15 @@ public final class Replica implements AutoCloseable {
   private final Promises promises = new Promises();
   private final ExecutorService bulkExecutor =
       Executors.newFixedThreadPool(4, new DefaultThreadFactory("replica-bulk", true));
+
+  /** Each phase of a bulk deletion would otherwise wait behind hundreds of listings. */
+  private final ExecutorService scanExecutor =
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("replica-scan", true));
+
+  /** A chunk that is not in the page cache would block a network thread. */
+  private final ExecutorService chunkExecutor =
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("chunk-reader", true));
+
   private final AtomicIntegerArray writeCounts = new AtomicIntegerArray(STRIPE_COUNT);
   private volatile long epoch;
   private CompletableFuture<Void> epochDurability = completedFuture(null);
@@ -74,10 +83,12 @@ public final class Replica implements AutoCloseable {
     try {
       if (request instanceof Request.Read read) {
         checkAvailability(read.isCatchUp());
-        return runRequest(read.keys().size(), () -> readKeys(read));
+        return read.includesBody() && read.keys().stream().anyMatch(Key::isChunkKey)
+            ? completedFuture(read).thenComposeAsync(this::readKeys, chunkExecutor)
+            : runRequest(read.keys().size(), () -> readKeys(read));
       } else if (request instanceof Request.Scan scan) {
         checkAvailability(scan.isCatchUp());
-        return CompletableFuture.supplyAsync(() -> scanKeys(scan), bulkExecutor);
+        return CompletableFuture.supplyAsync(() -> scanKeys(scan), scanExecutor);
       } else if (request instanceof Request.Prepare prepare) {
         checkAvailability(false);
         return runRequest(prepare.keys().size(), () -> prepareKeys(prepare));
@@ -297,8 +308,10 @@ public final class Replica implements AutoCloseable {
   @Override
   public void close() {
     isVoting = false;
-    bulkExecutor.shutdown();
-    Uninterruptibles.awaitTerminationUninterruptibly(bulkExecutor);
+    for (ExecutorService executor : List.of(bulkExecutor, scanExecutor, chunkExecutor)) {
+      executor.shutdown();
+      Uninterruptibles.awaitTerminationUninterruptibly(executor);
+    }
     writer.close();
     disk.close();
   }
