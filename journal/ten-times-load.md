@@ -28,7 +28,7 @@ changes. The gains below are those that a change's own counter or profile shows;
 | DeleteObjects cost 19 µs per key. | Both Paxos phases read each key, one JNI call at a time, and the response repeated every key. | One multi-get in the prepare phase, none in the accept phase, quiet responses, and four batches at a time. | About 12 µs per key, compaction included |
 | Deletion began 15 s after the last pin ended. | The garbage chain was read in windows that each waited for their slowest request. | A sliding window, and more entry points. | Not measured alone |
 | Nearly every pass lasted 17 s. | With 30 s leases, a pass marks some live lease, and it waited for the whole grace after the renewal. | The wait ends once all marked leases are renewed. | Passes of `hot-partitions.json` take 2 to 5 s |
-| Appends stalled for 0.9 to 1.6 s at 50 s. | Forty compactions in one round each validated and hashed the inline lists of the others. | Trust verified lists, and compare with the removed range first. | COMPACTION_GAIN |
+| Appends stalled for 0.9 to 1.6 s at 50 s. | Forty compactions in one round each validated and hashed the inline lists of the others. | Trust verified lists, and compare with the removed range first. | Slowest append of that second: 0.3 s |
 | A merge's commit spent 80 to 450 ms in one step. | A regular expression per added path, and a hash set of the removed files. | Read the upload from the encoding, and keep the sorted list. | That step: 66 to 163 ms before and 16 to 38 after, once compiled; 264 to 454 and 31 to 165 in the first seven merges |
 | Half of the merges spent 80 ms more in the history check. | The search for the read version stepped past the cached log objects, and then searched the whole log. | Bisect the cached objects first. | Not measured alone |
 
