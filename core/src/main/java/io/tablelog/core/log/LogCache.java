@@ -2,6 +2,7 @@ package io.tablelog.core.log;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.tablelog.core.format.LogObject;
 import org.jspecify.annotations.Nullable;
 
 /** The recently used log objects of all tables in a warehouse, within a memory limit. */
@@ -11,7 +12,7 @@ public final class LogCache {
 
   private static final int BYTES_PER_RECORD = 700;
 
-  private record Key(String table, long sequence) {}
+  private record Key(String table, long sequence, boolean isHeader) {}
 
   private final Cache<Key, LogFile> files;
 
@@ -25,11 +26,27 @@ public final class LogCache {
   }
 
   @Nullable LogFile findFile(String table, long sequence) {
-    return files.getIfPresent(new Key(table, sequence));
+    return files.getIfPresent(new Key(table, sequence, false));
   }
 
   void addFile(String table, LogFile file) {
-    files.put(new Key(table, file.getSequence()), file);
+    files.put(new Key(table, file.getSequence(), false), file);
+  }
+
+  /** Returns the cached object, possibly without its records. */
+  @Nullable LogObject findHeader(String table, long sequence) {
+    LogFile file = findFile(table, sequence);
+    if (file == null) {
+      file = files.getIfPresent(new Key(table, sequence, true));
+    }
+    return file == null ? null : file.body();
+  }
+
+  /** Frees the records of {@code file}, and keeps its other fields for {@link #findHeader}. */
+  void dropRecords(String table, LogFile file) {
+    LogObject header = file.body().toBuilder().clearRecords().clearClosedLeases().build();
+    files.invalidate(new Key(table, file.getSequence(), false));
+    files.put(new Key(table, file.getSequence(), true), new LogFile(header, file.checksum(), 0));
   }
 
   private static int estimateHeapBytes(LogFile file) {

@@ -2,6 +2,7 @@ package io.tablelog.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.format.LogObject;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one table's log objects through a cache. Absence is never cached. Thread-safe. */
@@ -25,6 +27,9 @@ public final class LogReader {
 
   /** Fewer objects are not worth the second round of requests that a missing pack costs. */
   private static final int MIN_PACKED_COUNT = 8;
+
+  /** A search keeps smaller objects whole, because its caller may read the last one it passed. */
+  private static final int MAX_RETAINED_PROBE_RECORD_COUNT = 64;
 
   private final String table;
   private final ObjectStore store;
@@ -139,6 +144,28 @@ public final class LogReader {
           }
           return window.isEmpty() ? completedFuture(false) : window.remove().thenCompose(visitor);
         });
+  }
+
+  /**
+   * Tests an existing object for a search. A large object that is read only to be passed over
+   * leaves just its header in the cache.
+   *
+   * @param condition must not depend on the object's records or closed leases
+   */
+  CompletableFuture<Boolean> testHeader(long sequence, Predicate<LogObject> condition) {
+    LogObject header = cache.findHeader(table, sequence);
+    if (header != null) {
+      return completedFuture(condition.test(header));
+    }
+    return readFile(sequence)
+        .thenApply(
+            file -> {
+              boolean holds = condition.test(file.body());
+              if (!holds && file.body().getRecordsCount() > MAX_RETAINED_PROBE_RECORD_COUNT) {
+                cache.dropRecords(table, file);
+              }
+              return holds;
+            });
   }
 
   LogFile addToCache(LogFile file) {

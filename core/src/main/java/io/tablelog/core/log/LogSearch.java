@@ -52,7 +52,8 @@ public final class LogSearch {
 
   /**
    * Returns the first sequence whose object satisfies {@code condition}, or {@code headSequence +
-   * 1}. The condition must also hold for all later objects.
+   * 1}. The condition must also hold for all later objects, and must not depend on records or
+   * closed leases.
    */
   public static CompletableFuture<Long> findFirst(
       LogReader log, long headSequence, Predicate<LogObject> condition) {
@@ -73,10 +74,7 @@ public final class LogSearch {
         floor = probe;
       }
     }
-    return searchRange(
-        below,
-        satisfying,
-        sequence -> log.readFile(sequence).thenApply(file -> condition.test(file.body())));
+    return searchRange(below, satisfying, sequence -> log.testHeader(sequence, condition));
   }
 
   private static CompletableFuture<Long> findDistantHead(LogReader log, long knownSequence) {
