@@ -24,10 +24,44 @@ was skipped. The conversion now uses `java.time`.
 | Prefetch the next file's first row group, and balance tasks instead of next-fit packing (measured together, in separate runs) | full scan 1.17 times Iceberg's time (one run) | 0.85 times |
 | `count(*)` from the snapshot's total | 2.1 times Iceberg's time (one run) | 1.1 times |
 
-A scan of one file remains about 0.1 s slower than Iceberg's: in 10 alternating runs, planning took 0.106
-against 0.098 s, and execution 0.63 against 0.53 s. So the two head reads that Spark makes for each query,
-my first guess, are not the cause. I have not profiled it. Spark's reader decodes a dictionary string for
-each row, and we evaluate the partition filter on rows, where Iceberg removes it.
+## The scan of one partition
+
+It took 1.18 s against Iceberg's 0.91 s. I logged every HTTP request and task of that query, on one file of
+10.8 MB with one row group, with 4 threads. These are the milliseconds of one warm run of each:
+
+| Phase | Tablelog, before | Iceberg, without its manifest cache | Delta, without a staleness limit |
+|---|---|---|---|
+| Until the first scan task | 163: two head reads | 121: one manifest | 997: a HEAD, three listings and a job |
+| Until the data has arrived | 100: the tail, then both columns at once | 155: four requests in sequence | 265: a HEAD, two footer reads, then the columns |
+| Decoding and aggregation | 913, in one task | 810, in one task | 356, in two tasks on two files |
+| Final stage | 71 | 72 | 62 |
+
+So our data requests were already the fewest, and the time was CPU in one task. We planned three tasks, but a
+row group went to the split with its midpoint, so two read only a footer.
+
+| Option | Outcome |
+|---|---|
+| Write smaller row groups | Not tried: it does nothing for existing files, and repeats dictionaries for every reader |
+| Give each split a share of the rows, and read only their pages | Chosen. Spark's decoder accepts row ranges, but its source of row groups is a package-private interface, so it needs a proxy |
+| Reuse the first head read for Spark's refresh before planning | Rejected: a catalog cannot tell that refresh from the later execution of a kept DataFrame, which must see new commits. `max-staleness` is an explicit option instead; it lowered the medians of the three shortest queries by 60 to 90 ms |
+| Remove every partition filter that the log decides | Only from 100,000 rows: Spark prunes a join's partitions at run time only if a filter remains on the dimension side |
+| `min` and `max` from the log | Rejected: bounds need not be values of the column |
+
+Row splits, equal task costs and the pushdown of limits and partition filters were measured together. The scan
+of one partition went from 1.08 times Iceberg's time (the trace above) to 0.65 times (the median of 9 pairs).
+
+Row splits introduced a wrong answer, which a model-made review found: Spark's decoders of the `DELTA_*`
+encodings return wrong values or throw after a skip. Page filters on imported files made the same skips. Such row
+groups are now read whole. A differential run on pyspark 4.1.2 then matched Spark's own reader for 40 columns,
+with nulls, nesting and widened types, on files from Tablelog, Spark and pyarrow with both page versions.
+
+An attempt to run the comparison on an idle 32-core machine gave nothing for the new code: I set a
+timeout of 570 s for a script that prints its table only at the end, and all three runs exceeded it. The old code,
+without peers and with 8 threads, had these medians there, in milliseconds, in three runs:
+
+| Full scan | One partition | One key | `LIMIT 10` | Append 20 million rows | `MERGE` |
+|---|---|---|---|---|---|
+| 1,408; 1,388; 1,466 | 617; 688; 708 | 245; 243; 238 | 264; 239; 235 | 8,329; 7,355; 7,770 | 7,020; 6,264; 7,927 |
 
 ## Finding the read set
 
