@@ -16,8 +16,18 @@ def plot_ladder(axes, report_name, group_kind, label, color):
     report = json.loads((RESULTS_DIRECTORY / f"{report_name}.json").read_text())
     summaries = [group["latency"] for group in report["groups"] if group["kind"] == group_kind]
     summaries = [summary for summary in summaries if summary["failed_count"] == 0]
+    plot_latencies(axes, summaries, label, color)
+
+
+def plot_plan_ladder(axes, mode, color):
+    with open(RESULTS_DIRECTORY / "plan-ladder.csv", newline="") as ladder_file:
+        rows = [row for row in csv.DictReader(ladder_file) if row["mode"] == mode]
+    plot_latencies(axes, rows, mode, color)
+
+
+def plot_latencies(axes, summaries, label, color):
     for field, style in (("p50_ms", "o--"), ("p99_ms", "o-")):
-        points = [(summary["per_second"], summary[field]) for summary in summaries]
+        points = [(float(summary["per_second"]), float(summary[field])) for summary in summaries]
         axes.plot(*zip(*points), style, color=color, markersize=4, label=f"{label}, {field[:3]}")
     axes.set(xscale="log", yscale="log", ylabel="latency (ms)")
     axes.grid(alpha=0.3, which="both")
@@ -29,9 +39,9 @@ def plot_load():
     plot_ladder(commit_axes, "commit-ladder", "writer", "one server", "C0")
     plot_ladder(commit_axes, "direct-ladder", "writer", "direct mode", "C1")
     commit_axes.set(xlabel="commits/s", title="Appends to one table")
-    plot_ladder(plan_axes, "plan-ladder", "dashboard", "linearizable", "C0")
-    plot_ladder(plan_axes, "plan-ladder-stale", "dashboard", "staleness 1 s", "C2")
-    plan_axes.set(xlabel="plans/s", title="One-partition plans on one server")
+    plot_plan_ladder(plan_axes, "linearizable", "C0")
+    plot_plan_ladder(plan_axes, "staleness 1 s", "C2")
+    plan_axes.set(xlabel="offered plans/s", title="One-partition plans on one server")
     figure.savefig(DOCS_DIRECTORY / "latency-by-load.png", dpi=90)
 
 

@@ -50,8 +50,7 @@ A wrong guess for the last one was the standby's polling: a higher threshold for
 
 - **Ten times the load.** Appends stall for 10 to 29 s between 230 and 280 s, while the last merges commit and cleanup deletes 10 million
   files. Plain requests to the single storage node then take up to 5.7 s. The cause was not isolated. One run of two did not recover.
-- **Overload does not degrade gracefully.** Past the capacity of a server or of the client process, throughput falls instead of levelling
-  off. Clients log the servers as silent first, so the fall back to direct mode is the suspect.
+- **Overload** of plans made throughput fall instead of levelling off; [plan-path.md](plan-path.md) has the cause and the fix.
 - **Merges delay appends**, by garbage collection and processor time rather than by the commit loop, as far as the pauses show: G1's young
   collections averaged 90 to 170 ms at 50 million files on a loaded host. Shenandoah on the servers gave no clear gain.
 - **Key lookups** over 50 million files appear to dominate a server's processor time.
