@@ -102,5 +102,10 @@ Both together gave 0.79 to 1.02. A list goes stale, and does not link lambdas.
 ## Remaining bottleneck
 
 Class loading and interpretation. With classes loaded, the same calls take 0.15 to 0.2 s more than the roofline. On the loaded host a new
-JVM adds 0.3 to 0.45 s with the archive and 0.7 to 0.9 s without, much of it in the SDK before the first request. An application gets the first
-figure with an archive of its own. Against Amazon S3, each of about 30 connections also needs a TLS handshake, which no run here includes.
+JVM adds 0.3 to 0.5 s with the archive and 0.75 to 1 s without, much of it in the SDK before the first request. An application's own archive was not
+measured. Against Amazon S3, each of about 30 connections also needs a TLS handshake, which no run here includes.
+
+## Earlier figures
+
+Before these changes, a plan took 0.59 to 0.77 s and an append 0.85 to 0.98 s after `kobalt.json`, on an 8-core machine of its own. On a log of a
+million objects, at a load average of 10, they took 0.84 to 1.19 s and 1.10 to 1.38 s. The figures in `docs/scale.md` are from a much busier host.
