@@ -43,3 +43,9 @@ With that and the smaller trees, the cache ends the run at 561 MB, or 112 bytes 
 148 bytes per file in one run to 144 and 146, so most of the first figure was transient. What remains outside
 the cache is 45 to 85 MB of heap (log cache, classes, metrics) and 59 to 83 MB of Netty's direct buffers, which
 follow the processor count and not the table.
+
+Two runs of a later commit gave 163 and 149, with the same part cache. A histogram of the second showed 48,000 log
+entries after 9,000 commits: a search for a version probes 16 objects at a time, and the preload's objects, of
+thousands of entries each, stayed in the log cache. Those that a search passes over now keep only their header. One run
+after that gave 141. I have no histogram of the run with 163, so this cause is inferred. Two more runs were starved
+of CPU at idle priority and did not finish.
