@@ -90,3 +90,10 @@ appending its keys waited at most 1.7 s.
 
 A session setting that stays set makes the next statement a silent duplicate. Each write therefore unsets
 the batch number. Empty batches are committed too: otherwise a rerun, whose input may differ, would commit.
+
+## The fault test with job manager faults
+
+With seed 1, all 158,315 rows were exact after 39 faults in 311 s, among them two kills and two pauses of
+Flink's job manager. The merge committed in 4 rounds. A later run with seed 2 reached no row check: it ran in the
+idle scheduling class, and all of its processes, ZooKeeper included, got almost no CPU for ten minutes. Both Flink
+clients then exited on the lost ZooKeeper connection.
