@@ -33,7 +33,7 @@ there and stays. Reasons:
 
 Two servers cannot redirect to each other: each has applied its own objects, so each would need a
 newer view than the other. The price is that a direct client with no configured servers has nobody
-to be redirected to, and has to win races against a busy server.
+to be redirected to, and has to win races against a busy server. commit-latency.md bounds that wait.
 
 ## Time travel from old checkpoints, not from a multi-version index
 

@@ -42,3 +42,44 @@ Through a 30 s outage of storage, no append failed, no server was suspected, and
   leases per second.
 - Nothing tied a client's warehouse to its servers'. A client with another location would have committed paths of files that it wrote
   elsewhere. Each call now carries the location. Two stores with the same bucket name behind different endpoints still look alike.
+
+## The paused server, again
+
+All runs are `failover.json` on 6 cores of a shared 32-core host, with a load average of 30 to 190 and up to 21% stolen time. The noise is
+larger than most changes, and other changes landed between the builds, so no single gain is established.
+
+The pause comes about 13 s after the other server has restarted. That server still loads its index and runs uncompiled code when it inherits
+all commits and plans. It then stays silent for 300 to 700 ms, repeatedly, and the clients have no unsuspected server left.
+
+| Build | Slowest append, pause (ms) |
+|---|---|
+| Earlier: baseline; `433d39f`; `68355cb`; two runs of a variant | 702; 492; 8,673; 2,122 and 681 |
+| `d92bc89` on this host | 4,488 |
+| Binary search of the writers' batch maxima, which each writer's first commit had scanned in every run | 2,918 |
+| Plans leave the transport threads | 5,695, and a stall of 15 s while the restarted server loaded its index |
+| The same with pre-touched heaps, as in all later runs | 736; 604 at a later commit |
+| `144f343` | 2,802; 1,401; 1,298 |
+| Two spare scheduler threads, and requests go to the last server heard while all are silent (`8046e11`) | 412; 398; 37,240; 26,038 |
+
+In the last two runs the generator was seconds late throughout, also outside the faults. Two runs of `hot-partitions.json` with that
+build collapsed as well, the second while the host ran out of memory. A quiet rerun is still needed to rule out the build.
+The remaining bottleneck is processor time on a cold server.
+
+### A server that is cut off from storage
+
+The stall timeout was 2 s because the second server always committed, and so competed with the first. The same happened after every outage,
+when both held each request. The client now names the first server as slow, not unreachable, and the second one redirects while the first is
+writing the log. That makes a timeout of 0.5 s safe. `BusyServerTest` bounds the slowest commit at 1 s on virtual time; real processes were
+not measured.
+
+### The backlog of an outage
+
+| Build | Drain time (s) |
+|---|---|
+| `d92bc89` on this host; 20 s on the earlier machine | 11 |
+| Bounded plan queue, and no competing second server | 14; 19 with a profiler; 16 |
+| A second server without storage gets only two copies a second | 13; 29 on the saturated host |
+| The same without dashboards, on a small table | 5 |
+
+No gain is measurable with dashboards: the 12,000 waiting plans compete for the same 6 cores in the generator and the servers. Without them,
+the first 3,000 commits end after 0.7 s, and the server's queue stays short while each writer opens a lease and commits six batches in turn.
