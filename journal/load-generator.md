@@ -32,7 +32,7 @@ ZGC was the first choice and the worst. It also grew to its 34 GB limit before c
 
 For the server alone, p99 of `commit-peak.json` with all processes on 8 cores was 3.6 and 6.9 s with small pages; 0.47, 11.5, 4.6 and
 0.72 s with huge pages; and 5.4 s and a collapse with Shenandoah. The launcher enables huge pages for `server`, on this weak evidence. With
-the generator and storage on other machines, p99 was 0.29 s. Servers that `cluster up` and `bench` start do not get the option by default.
+the generator and storage on other machines, p99 was 0.29 s. Servers that `cluster up` and `bench` start get the option too.
 
 ## Faults found in the product
 
@@ -48,8 +48,7 @@ A wrong guess for the last one was the standby's polling: a higher threshold for
 
 ## Remaining bottlenecks
 
-- **Ten times the load.** Appends stall for 10 to 29 s between 230 and 280 s, while the last merges commit and cleanup deletes 10 million
-  files. Plain requests to the single storage node then take up to 5.7 s. The cause was not isolated. One run of two did not recover.
+- **Ten times the load** stalled for 10 to 29 s; [ten-times-load.md](ten-times-load.md) has the causes and what remains.
 - **Overload** of plans made throughput fall instead of levelling off; [plan-path.md](plan-path.md) has the cause and the fix.
 - **Merges delay appends**, by garbage collection and processor time rather than by the commit loop, as far as the pauses show: G1's young
   collections averaged 90 to 170 ms at 50 million files on a loaded host. Shenandoah on the servers gave no clear gain.

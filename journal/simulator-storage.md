@@ -30,6 +30,8 @@ in flight, at a load average of 65 to 120.
 The machine was less loaded in the last row, so part of that gain is noise; CPU time for disk reads fell from 41 to 32 µs per key. A wrong guess: that the
 Java binding's `get` is slow for a missing key, and `multiGet` is not. Switching changed nothing (41 against 45 µs). The profile showed the memtable's skip list.
 
+[ten-times-load.md](ten-times-load.md) has the later changes, which include four requests at a time.
+
 ## CPU per request
 
 Summed over three nodes, with `wrk` at saturation, a conditional PUT costs about 450 µs and a GET of a missing key 70 µs. At 500 to 900 requests/s they cost

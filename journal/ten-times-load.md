@@ -28,7 +28,8 @@ changes. The gains below are those that a change's own counter or profile shows;
 | DeleteObjects cost 19 µs per key. | Both Paxos phases read each key, one JNI call at a time, and the response repeated every key. | One multi-get in the prepare phase, none in the accept phase, quiet responses, and four batches at a time. | About 12 µs per key, compaction included |
 | Deletion began 15 s after the last pin ended. | The garbage chain was read in windows that each waited for their slowest request. | A sliding window, and more entry points. | Not measured alone |
 | Nearly every pass lasted 17 s. | With 30 s leases, a pass marks some live lease, and it waited for the whole grace after the renewal. | The wait ends once all marked leases are renewed. | Passes of `hot-partitions.json` take 2 to 5 s |
-| Appends stalled for 0.9 to 1.6 s at 50 s. | Forty compactions in one round each validated and hashed the inline lists of the others. | Trust verified lists, and compare with the removed range first. | Slowest append of that second: 0.3 s |
+| Appends stalled for 0.9 to 1.6 s at 50 s. | Forty compactions in one round each validated and hashed the inline lists of the others. | Trust verified lists, and compare with the removed range first. | Slowest append of that second: 0.3 to 1.2 s, by host load |
+| Deletions fell to 50,000 keys/s while listings ran. | Each Paxos phase queued behind the scans. Chunk reads also ran on the network threads. | Separate threads for both. | 260,000 to 290,000 keys/s in the final runs that had idle cores |
 | A merge's commit spent 80 to 450 ms in one step. | A regular expression per added path, and a hash set of the removed files. | Read the upload from the encoding, and keep the sorted list. | That step: 66 to 163 ms before and 16 to 38 after, once compiled; 264 to 454 and 31 to 165 in the first seven merges |
 | Half of the merges spent 80 ms more in the history check. | The search for the read version stepped past the cached log objects, and then searched the whole log. | Bisect the cached objects first. | Not measured alone |
 
@@ -41,10 +42,40 @@ Before them, the 30,000 plans that queue during the 15 s outage kept both server
   No run's log shows a stall, with either setting, so that change has no measured gain.
 - **A pause goal of 10 ms for the storage node.** G1 shrank the young generation, and each of 25 pauses a second still copied the same
   responses in transit: up to 2.4 s of each 10 s. The default goal pauses less.
-- **G1 for the generator.** It saved about one core, but paused for up to 1.7 s of each 10 s while merges staged. Shenandoah stays.
+- **Shenandoah for the generator at this size.** It pauses less than G1 while cores are idle. Without them it cannot keep up with 1.2 GB/s or
+  more of allocation, and its degenerated collections take up to 2.5 s. All six runs with it fell behind and did not
+  recover, against one of four with G1. The runs differ in commit and host load too. The launcher's default is still Shenandoah, which suits `kobalt.json`.
 - **Pacing cleanup against foreground latency.** Not built: the delays came from the simulator's collector, not from the number of requests.
 - **Heaps of 21 GB.** Until checkpoints cancel them, removed and added files are all in the index: up to 70 million, or 9.5 GB. That is the
-  whole part cache of such a heap, and the restarted server kept decoding parts until the run ended.
+  whole part cache of such a heap, and the restarted server kept decoding parts until the run ended. Those runs also lacked CPU time,
+  so the cache is not established as the cause.
+
+## Runs
+
+p50 / p99 in ms. [performance.md](../docs/performance.md#ten-times-the-load) has the final runs.
+
+| Run | Workload | Generator | Append | Result |
+|---|---|---|---|---|
+| `dd6a274`, 32 idle cores, 28 GB heaps | full | Shenandoah | 183 / infinite | 4,231 appends unfinished |
+| The same | full | Shenandoah | 117 / 18,558 | 49% deleted |
+| Start of this work | full | Shenandoah | | Saturated after the outage; stopped at 200 s |
+| Compact lists, overlapping steps | no storage restart | Shenandoah | | Stalls of up to 6 s from 180 s; unchecked |
+| Storage node on G1, bounded plans | full | Shenandoah | 138 / 2,770 | 19,669 plans unfinished; 5% deleted |
+| Repeated sweeps, longer warming, 22 GB heaps | 10,000 dashboards | G1 | 110 / 300 | 84% deleted |
+| Sliding window, 21 GB heaps | full | Shenandoah | | Saturated from 180 s; unchecked |
+| Cheaper merges, 21 GB heaps, load average 130 | 10,000 dashboards | Shenandoah | 117 / 1,585 | Plan p99 of 32 s; unchecked |
+| Separate scan threads, load average 80 | full | G1, 10 GB | 146 / 3,799 | Plan p99 of 61 s; unchecked |
+
+## Remaining bottlenecks
+
+- **CPU time between 180 and 250 s.** The generator, the servers and the storage node use 11 to 16 cores, and the same phase costs up to half as
+  much again when the host's other cores are busy. Once they saturate, the backlog of plans can outlast the run.
+- **A restarted server** uses about six cores for 30 s, to touch its heap, load the index, build bounds trees and compile. Merges that commit
+  meanwhile take up to 1.9 s.
+- **Append p99 rises by 31% during merges** in the best run, against a target of 25%. The cause was not isolated. G1 pauses the committing
+  server for up to 150 ms in that phase, and the generator for up to 140 ms.
+- **Warming ends during a storage outage**, it seems: copies fail at once, so nothing extends the recovery. In the saturated runs, reads moved to
+  the half-loaded server at about that time.
 
 ## Low deleted shares in short workloads
 
