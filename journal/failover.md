@@ -62,7 +62,8 @@ all commits and plans. It then stays silent for 300 to 700 ms, repeatedly, and t
 | Two spare scheduler threads, and requests go to the last server heard while all are silent (`8046e11`) | 412; 398; 37,240; 26,038 |
 
 In the last two runs the generator was seconds late throughout, also outside the faults. Two runs of `hot-partitions.json` with that
-build collapsed as well, the second while the host ran out of memory. A quiet rerun is still needed to rule out the build.
+build collapsed as well, the second while the host ran out of memory. With 10 cores and free memory, three runs of `failover.json` and one of
+`hot-partitions.json` at `4fee845` held; docs/performance.md has them.
 The remaining bottleneck is processor time on a cold server.
 
 ### A server that is cut off from storage

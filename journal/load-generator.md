@@ -48,12 +48,24 @@ A wrong guess for the last one was the standby's polling: a higher threshold for
 
 ## Remaining bottlenecks
 
-- **Ten times the load** stalled for 10 to 29 s; [ten-times-load.md](ten-times-load.md) has the causes and what remains.
-- **Overload** of plans made throughput fall instead of levelling off; [plan-path.md](plan-path.md) has the cause and the fix.
-- **Merges delay appends**, by garbage collection and processor time rather than by the commit loop, as far as the pauses show: G1's young
-  collections averaged 90 to 170 ms at 50 million files on a loaded host. Shenandoah on the servers gave no clear gain.
-- **Key lookups** over 50 million files appear to dominate a server's processor time.
-- **Aligned bursts** of 3,000 commits take 3.6 PUTs at the median.
+| Target | Bottleneck and attempts |
+|---|---|
+| Ten times the load: processor time while the merges commit, and their effect on append p99 | [ten-times-load.md](ten-times-load.md) |
+| Aligned bursts of 3,000 commits: the calls take 65 ms to arrive | [commit-latency.md](commit-latency.md) |
+| Plans on more than four servers | [plan-path.md](plan-path.md) |
+| The backlog of an outage | [failover.md](failover.md) |
+| A new process without a class data archive | [cold-start.md](cold-start.md) |
+
+## A soak that failed
+
+The second run of `soak.json`, at `4fee845`, gave no result. Other benchmarks exhausted the host's memory, and all processes froze for nine
+minutes from the run's first minute. Afterwards the generator, with an 8 GB heap, sent the backlog of about 108,000 plans, ran out of memory
+and never recovered. The servers' heaps held 1.3 GB.
+
+A histogram had 7.6 GB of byte arrays, 21,269 read responses and 10,242 finished plans that waited for their digest. The generator's queue for
+the digests of large plans has no bound, which explains those. The client may have held the other responses as pages of unfinished plans:
+the read window treats a continuation like a new read, so it can start many plans before it ends one. That is not established, and neither is fixed.
+The mistake was to share a host without a memory limit for each benchmark.
 
 ## Runs of kobalt.json at earlier commits
 
@@ -74,3 +86,12 @@ One 8-core machine unless stated; p50 / p99 in ms.
 | | 102 / 218 | 62 / 150 | 37 / 81 | 129 | 617 / 711 | 428 | 429 | 75% |
 
 In the first five runs, plain PUTs are slow too. The cause was cleanup's bursts of listings; see cleanup.md.
+
+At `9d50fda`, each run on its own 8-core machine with growing heaps, and with all garbage deleted:
+
+| Append | PUT | Plan | GET p99 | Merge p50 / max | Append p99 during merges | Slowest append, server killed |
+|---|---|---|---|---|---|---|
+| 103 / 239 | 63 / 151 | 38 / 94 | 121 | 657 / 1,298 | 272 | 256 |
+| 107 / 292 | 64 / 176 | 39 / 140 | 151 | 735 / 1,128 | 252 | 713 |
+| 104 / 220 | 62 / 145 | 39 / 85 | 133 | 752 / 1,128 | 301 | 259 |
+| 102 / 221 | 62 / 160 | 37 / 84 | 135 | 595 / 781 | 272 | 295 |
