@@ -76,3 +76,29 @@ scripted test in `CleanupTest`, which fails with the old sweep. Seeds 2,000,000 
 
 Ending seeds that may drop the table with a full sweep stays justified. The gap that the first review named, a lease that a drop closes and
 the incremental sweep skips, now has a test: `deletesTheOrphansOfALeaseThatADropClosed`.
+
+## Third review: the changes from 6976b05 to 4fee845
+
+This is a model-made review by an author who wrote none of the changes. It read the changes to the product against P1 to P5, and the
+changes to tests, checkers and the benchmark's measurements for relaxation. It read the import's file readers only in part, and not the
+changes to `data`, `cli` and `flink`.
+
+**One wrong answer, in Spark.** A split of a row group starts inside a page, so the decoder must skip values. After a skip, Spark 4.1.4's
+vectorized decoders of `DELTA_BINARY_PACKED` and `DELTA_BYTE_ARRAY` return wrong values without an error: 15,613 of 50,021 dates and 34,630
+nested strings in an imported version 2 file. Page filters skip in the same way, and did so before these changes. A row group with any encoding
+other than plain, dictionary or RLE is now neither divided nor filtered by page. `SplitEncodingTest` compares 19 column types with Parquet's
+own decoders. Its first version compared with Spark's vectorized reader, which itself misread that file's strings from a local path.
+
+**The extra checkpoint and append after damage: justified.** Those seeds used to excuse every key under `metadata/`, and now excuse none, so
+the check became stricter. The two steps hide one leak, which [the manual](../docs/cleanup.md) states: a table that stays idle keeps the parts
+that a lost manifest made obsolete. Because the checkpoint is requested, the final check also cannot show that a repair starts by itself;
+`RecoveryTest` in `core` does.
+
+**No other check is weaker.** `staysOnASlowServerThatAnswersPings` now allows copies to a second server, which is the new contract, and
+requires that the first one still commits. The benchmark's cold append now uses a writer that has a history, which is more work.
+
+**What random seeds reach.** With JaCoCo, seeds 0 to 599 executed 1,478 of the 1,658 changed lines of `core` and `client` at ce5a0bc, which
+include packs, yielding, burst gathering, read-back, spilling recovery and the metadata sweep. The tables are too small for several cleanup
+steps, stored sweep progress, a full read window and indexes of batch segments. So the review lowered those constants in a copy, to one file a
+step, one page a progress record and one read a window: seeds 0 to 3,999 passed, and so did 4,000 to 6,999 with batch blocks of 48 bytes as well.
+That was done once, and is not part of the build. Lease ownership and the real thread pools are outside the simulation, and have their own tests.
