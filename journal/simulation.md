@@ -72,7 +72,7 @@ Both leaks came from the full sweep's filter by modification time, which bounded
 would follow the log back to the oldest staged list. The sweep now stores a digest of each lease that has only staged lists, and searches
 for the others, so no timestamp matters. The final check has no exemption. After damage, a seed first publishes one more checkpoint and
 commits once more, because nothing tells which older parts a lost manifest still uses until retention has passed it. Each leak has a
-scripted test in `CleanupTest`, which fails with the old sweep. Seeds 2,000,000 to 2,019,999 pass.
+scripted test in `FullSweepTest`, which fails with the old sweep. Seeds 2,000,000 to 2,019,999 pass.
 
 Ending seeds that may drop the table with a full sweep stays justified. The gap that the first review named, a lease that a drop closes and
 the incremental sweep skips, now has a test: `deletesTheOrphansOfALeaseThatADropClosed`.

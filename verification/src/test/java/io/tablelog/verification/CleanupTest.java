@@ -9,19 +9,13 @@ import io.tablelog.client.VersionExpiredException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.Upload;
 import io.tablelog.verification.SimulatedStorage.Method;
 import io.tablelog.verification.SimulatedStorage.Request;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a pass deletes, and what it costs. The protection model checks every deletion. */
 class CleanupTest extends ScenarioTest {
@@ -215,140 +209,6 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
-  void findsLateUploadsInTheWeeklyFullSweep() {
-    appendAndClose("a");
-    runCleanup(CleanupOptions.DEFAULT);
-    List<String> lateKeys =
-        List.of("data/1/1/late.parquet", "data/1/2/late.parquet", "metadata/1/3/late");
-    lateKeys.forEach(
-        key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
-    appendAndClose("a");
-    assertThat(runCleanup(NO_RETENTION).orphanCount()).isZero();
-
-    loop.advanceTime(Duration.ofDays(8));
-    appendAndClose("a");
-    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactlyInAnyOrderElementsOf(lateKeys);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void continuesAKilledFullSweep(boolean isRequested) {
-    int leaseCount = 400;
-    CheckedTable writer = openTable();
-    for (int count = 0; count < leaseCount; count++) {
-      // A lease is listed only if it has an object.
-      appendAndClose("a");
-    }
-    runCleanup(NO_RETENTION);
-    loop.advanceTime(Duration.ofDays(8));
-    appendRow(writer, "a");
-    Cluster.Client cleaner = startClient();
-    var unused = cleaner.runCleanup(NO_RETENTION);
-    pauseAtRequest(
-        cleaner.node(),
-        request -> request.method().isWrite() && request.key().endsWith("sweep_progress"),
-        Delivery.NORMAL);
-    cleaner.node().crashNode();
-    loop.advanceTime(Duration.ofSeconds(10));
-    List<String> lateKeys = new ArrayList<>();
-    List<Upload> uploads =
-        storage.listKeys(StoredTable.PREFIX).stream()
-            .filter(key -> key.startsWith(Upload.DATA_PREFIX))
-            .map(key -> Upload.parseKey(key).orElseThrow())
-            .sorted(Comparator.comparingLong(Upload::leaseId))
-            .toList();
-    for (int index : List.of(0, leaseCount - 1)) {
-      lateKeys.add(uploads.get(index).createDataKey("late"));
-    }
-    lateKeys.forEach(
-        key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
-    appendAndClose("a");
-
-    assertThat(runCleanup(NO_RETENTION.withFullSweep(isRequested)).sampleKeys())
-        .filteredOn(lateKeys::contains)
-        .containsExactlyInAnyOrderElementsOf(isRequested ? lateKeys : lateKeys.subList(1, 2));
-
-    // The progress of the finished sweep does not shorten the next one.
-    storage.objects.putObject(StoredTable.PREFIX + lateKeys.get(0), new byte[0]).join();
-    loop.advanceTime(Duration.ofDays(8));
-    appendAndClose("a");
-    assertThat(runCleanup(NO_RETENTION).sampleKeys()).contains(lateKeys.get(0));
-  }
-
-  @Test
-  void sweepsAgainAfterTheStoreStampedASweepInTheFuture() {
-    appendAndClose("a");
-    storage.clockOffset = Duration.ofDays(400);
-    runCleanup(NO_RETENTION.withFullSweep(true));
-    storage.clockOffset = Duration.ZERO;
-    storage.objects.putObject(StoredTable.PREFIX + "metadata/1/3/late", new byte[0]).join();
-    appendAndClose("a");
-
-    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/1/3/late");
-  }
-
-  @Test
-  void findsLateMetadataThatTheStoreStampedInThePast() {
-    cluster.partByteCount = 128;
-    appendAndClose("a");
-    deleteRows("a");
-    runCleanup(NO_RETENTION.withFullSweep(true));
-    // The second key is beside a staged file list, which the first sweep found to be permanent.
-    List<String> lateKeys = List.of("metadata/1/9/late", "metadata/2/9/late");
-    storage.clockOffset = Duration.ofDays(-400);
-    lateKeys.forEach(
-        key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
-    storage.clockOffset = Duration.ZERO;
-
-    assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).sampleKeys())
-        .containsExactlyInAnyOrderElementsOf(lateKeys);
-  }
-
-  @Test
-  void findsOldPartsThatOnlyALostManifestListedAsObsolete() {
-    cluster.partByteCount = 128;
-    CheckedTable writer = openTable();
-    appendAndClose("a");
-    appendAndClose("a");
-    loop.awaitResult(writer.client.getEngine().writeCheckpoint());
-    loop.advanceTime(Duration.ofDays(30));
-    runCleanup(NO_RETENTION.withFullSweep(true));
-    // A drop makes every file part obsolete.
-    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
-    createTable();
-    loop.awaitResult(writer.client.getEngine().writeCheckpoint());
-    String lostKey = model.protection.getCheckpointKeys().get(0);
-    appendAndClose("b");
-    loop.awaitResult(writer.client.getEngine().writeCheckpoint());
-    appendAndClose("c");
-    storage.objects.deleteObjects(List.of(StoredTable.PREFIX + lostKey)).join();
-
-    runCleanup(NO_RETENTION.withFullSweep(true));
-    assertThat(listGarbage()).isEmpty();
-  }
-
-  @Test
-  void searchesTheLogOnlyOnceForStagedFileLists() {
-    cluster.partByteCount = 128;
-    cluster.checkpointObjectCount = 16;
-    appendAndClose("a");
-    deleteRows("a");
-    for (int index = 0; index < 200; index++) {
-      appendAndClose("b");
-    }
-    runCleanup(NO_RETENTION.withFullSweep(true));
-    Set<String> readKeys = new HashSet<>();
-    storage.deliveryPolicy =
-        request -> {
-          readKeys.add(request.key());
-          return Delivery.NORMAL;
-        };
-
-    runCleanup(NO_RETENTION.withFullSweep(true));
-    assertThat(readKeys).filteredOn(key -> key.contains("/log/")).hasSizeBetween(1, 100);
-  }
-
-  @Test
   void deletesTheOrphansOfALeaseThatADropClosed() {
     CheckedTable writer = openTable();
     loop.awaitResult(writer.prepareAppend(createRows("a")));
@@ -357,62 +217,6 @@ class CleanupTest extends ScenarioTest {
 
     // The drop has not expired, so no full sweep runs.
     assertThat(runCleanup(CleanupOptions.DEFAULT).orphanCount()).isEqualTo(1);
-  }
-
-  @Test
-  void findsACheckpointPartThatALateWriteCreatedAgain() {
-    loop.awaitResult(startClient().getEngine().writeCheckpoint());
-    String manifestKey = model.protection.getCheckpointKeys().get(0);
-    createGarbage();
-    assertThat(runCleanup(NO_RETENTION).sampleKeys()).contains(manifestKey);
-    storage.objects.putObject(StoredTable.PREFIX + manifestKey, new byte[0]).join();
-
-    assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).sampleKeys())
-        .containsExactly(manifestKey);
-  }
-
-  @Test
-  void deletesNoLiveFileWhenItsVersionExpiresDuringAFullSweep() {
-    cluster.partByteCount = 128;
-    List<DataFile> oldFiles = List.of(appendAndClose("a"), appendAndClose("b"));
-    loop.awaitResult(startClient().getEngine().writeCheckpoint());
-    runCleanup(NO_RETENTION);
-    List<String> checkpointKeys = model.protection.getCheckpointKeys();
-    Cluster.Client cleaner = startClient();
-    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION.withFullSweep(true));
-    pauseAtRequest(
-        cleaner.node(),
-        request -> request.key().endsWith(checkpointKeys.get(1)),
-        Delivery.LOST_REQUEST);
-    // The pause falls between two attempts of the request, so that it is repeated afterwards.
-    CheckedTable writer = openTable();
-    while (storage.listKeys(StoredTable.PREFIX).contains(checkpointKeys.get(1))) {
-      appendRow(writer, "a");
-      loop.awaitResult(writer.client.getEngine().writeCheckpoint());
-      runCleanup(NO_RETENTION);
-    }
-    cleaner.node().resumeNode();
-    Failures.ignoreExpected(loop, pass);
-
-    assertThat(oldFiles).allMatch(this::hasObject);
-  }
-
-  @Test
-  void completesAFullSweepWhoseVersionAnotherPassExpires() {
-    DataFile file = appendAndClose("a");
-    Cluster.Client cleaner = startClient();
-    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(NO_RETENTION.withFullSweep(true));
-    pauseAtRequest(
-        cleaner.node(), request -> request.key().endsWith("cleanup_sweep"), Delivery.NORMAL);
-    appendAndClose("b");
-    runCleanup(NO_RETENTION);
-    // The cleaner's engine learns the new retention while the pass waits for its response.
-    CompletableFuture<?> head = cleaner.getEngine().confirmHead();
-    cleaner.node().resumeNode();
-    loop.awaitResult(head);
-    loop.awaitResult(pass);
-
-    assertThat(hasObject(file)).isTrue();
   }
 
   @Test
@@ -471,18 +275,5 @@ class CleanupTest extends ScenarioTest {
     }
 
     assertThat(requestCounts.get(1)).isLessThan(2 * requestCounts.get(0));
-  }
-
-  /** Leaves a removed file, a superseded checkpoint, and an orphan under an abandoned lease. */
-  private void createGarbage() {
-    CheckedTable table = openTable();
-    for (int index = 0; index < 2; index++) {
-      appendAndClose("a");
-      loop.awaitResult(table.client.getEngine().writeCheckpoint());
-    }
-    deleteRows("a");
-    loop.awaitResult(table.prepareAppend(createRows("b")));
-    table.client.node().crashNode();
-    loop.advanceTime(Duration.ofMinutes(11));
   }
 }

@@ -132,4 +132,17 @@ abstract class ScenarioTest {
   void assertFailure(CompletableFuture<?> future, Class<? extends Throwable> expectedType) {
     assertThatThrownBy(() -> loop.awaitResult(future)).hasCauseInstanceOf(expectedType);
   }
+
+  /** Leaves a removed file, a superseded checkpoint, and an orphan under an abandoned lease. */
+  void createGarbage() {
+    CheckedTable table = openTable();
+    for (int index = 0; index < 2; index++) {
+      appendAndClose("a");
+      loop.awaitResult(table.client.getEngine().writeCheckpoint());
+    }
+    deleteRows("a");
+    loop.awaitResult(table.prepareAppend(createRows("b")));
+    table.client.node().crashNode();
+    loop.advanceTime(Duration.ofMinutes(11));
+  }
 }
