@@ -44,7 +44,7 @@ Before them, the 30,000 plans that queue during the 15 s outage kept both server
   responses in transit: up to 2.4 s of each 10 s. The default goal pauses less.
 - **Shenandoah for the generator at this size.** It pauses less than G1 while cores are idle. Without them it cannot keep up with 1.2 GB/s or
   more of allocation, and its degenerated collections take up to 2.5 s. All six runs with it fell behind and did not
-  recover, against one of four with G1. The runs differ in commit and host load too. The launcher's default is still Shenandoah, which suits `kobalt.json`.
+  recover, against one of five with G1. The runs differ in commit and host load too. The launcher's default is still Shenandoah, which suits `kobalt.json`.
 - **Pacing cleanup against foreground latency.** Not built: the delays came from the simulator's collector, not from the number of requests.
 - **Heaps of 21 GB.** Until checkpoints cancel them, removed and added files are all in the index: up to 70 million, or 9.5 GB. That is the
   whole part cache of such a heap, and the restarted server kept decoding parts until the run ended. Those runs also lacked CPU time,
@@ -72,7 +72,7 @@ p50 / p99 in ms. [performance.md](../docs/performance.md#ten-times-the-load) has
   much again when the host's other cores are busy. Once they saturate, the backlog of plans can outlast the run.
 - **A restarted server** uses about six cores for 30 s, to touch its heap, load the index, build bounds trees and compile. Merges that commit
   meanwhile take up to 1.9 s.
-- **Append p99 rises by 31% during merges** in the best run, against a target of 25%. The cause was not isolated. G1 pauses the committing
+- **Append p99 rises by 31% and 41% during merges** in the two best runs, against a target of 25%. The cause was not isolated. G1 pauses the committing
   server for up to 150 ms in that phase, and the generator for up to 140 ms.
 - **Warming ends during a storage outage**, it seems: copies fail at once, so nothing extends the recovery. In the saturated runs, reads moved to
   the half-loaded server at about that time.
