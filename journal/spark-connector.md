@@ -96,4 +96,5 @@ the batch number. Empty batches are committed too: otherwise a rerun, whose inpu
 With seed 1, all 158,315 rows were exact after 39 faults in 311 s, among them two kills and two pauses of
 Flink's job manager. The merge committed in 4 rounds. A later run with seed 2 reached no row check: it ran in the
 idle scheduling class, and all of its processes, ZooKeeper included, got almost no CPU for ten minutes. Both Flink
-clients then exited on the lost ZooKeeper connection.
+clients then exited on the lost ZooKeeper connection. The host was out of memory at that time. With the same seed and commit
+(`4fee845`) on 10 free cores, all 152,908 rows were exact after 37 faults in 290 s, and the merge again took 4 rounds.
