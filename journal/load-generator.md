@@ -95,3 +95,6 @@ At `9d50fda`, each run on its own 8-core machine with growing heaps, and with al
 | 107 / 292 | 64 / 176 | 39 / 140 | 151 | 735 / 1,128 | 252 | 713 |
 | 104 / 220 | 62 / 145 | 39 / 85 | 133 | 752 / 1,128 | 301 | 259 |
 | 102 / 221 | 62 / 160 | 37 / 84 | 135 | 595 / 781 | 272 | 295 |
+
+`commit-peak.json` had a p99 of 286 ms on three machines at `a42b1b2`. With everything on one 8-core machine, earlier commits had 465, 716,
+4,579 and 11,491 ms.
