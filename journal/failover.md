@@ -81,6 +81,7 @@ not measured.
 | Bounded plan queue, and no competing second server | 14; 19 with a profiler; 16 |
 | A second server without storage gets only two copies a second | 13; 29 on the saturated host |
 | The same without dashboards, on a small table | 5 |
+| `4fee845` with dashboards, on 10 cores of a quieter host | 6.5 |
 
-No gain is measurable with dashboards: the 12,000 waiting plans compete for the same 6 cores in the generator and the servers. Without them,
+On 6 cores, no gain is measurable with dashboards: the 12,000 waiting plans compete for the same 6 cores in the generator and the servers. Without them,
 the first 3,000 commits end after 0.7 s, and the server's queue stays short while each writer opens a lease and commits six batches in turn.

@@ -70,6 +70,7 @@ p50 / p99 in ms. [performance.md](../docs/performance.md#ten-times-the-load) has
 
 - **CPU time between 180 and 250 s.** The generator, the servers and the storage node use 11 to 16 cores, and the same phase costs up to half as
   much again when the host's other cores are busy. Once they saturate, the backlog of plans can outlast the run.
+- **Host load does not explain every miss.** The fifth final run had the quietest host, and its slowest merge still took 1.8 s.
 - **A restarted server** uses about six cores for 30 s, to touch its heap, load the index, build bounds trees and compile. Merges that commit
   meanwhile take up to 1.9 s.
 - **Append p99 rises by 31% and 41% during merges** in the two best runs, against a target of 25%. The cause was not isolated. G1 pauses the committing
