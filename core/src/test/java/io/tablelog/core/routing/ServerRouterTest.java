@@ -243,14 +243,7 @@ class ServerRouterTest {
 
   @Test
   void warmsARestartedServerBeforeReadsReturnToIt() {
-    TableService reader =
-        Stream.generate(router::createService)
-            .filter(candidate -> readWithin(candidate, 65) == 0)
-            .findFirst()
-            .orElseThrow();
-    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
-    assertThat(readWithin(reader, 1000)).isEqualTo(1);
-    servers.get(0).failureCode = null;
+    TableService reader = restartServerOfReader();
     servers.get(0).readCount = 0;
     assertThat(readWithin(reader, 65)).isEqualTo(1);
     assertThat(readWithin(reader, 5000)).isEqualTo(1);
@@ -260,14 +253,7 @@ class ServerRouterTest {
 
   @Test
   void keepsReadsOffARestartedServerWhileItIsMuchSlower() {
-    TableService reader =
-        Stream.generate(router::createService)
-            .filter(candidate -> readWithin(candidate, 65) == 0)
-            .findFirst()
-            .orElseThrow();
-    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
-    assertThat(readWithin(reader, 1000)).isEqualTo(1);
-    servers.get(0).failureCode = null;
+    TableService reader = restartServerOfReader();
     servers.get(0).latency = Duration.ofSeconds(20);
     for (int second = 0; second < 15; second++) {
       assertThat(readWithin(reader, 1000)).isEqualTo(1);
@@ -313,5 +299,18 @@ class ServerRouterTest {
     scheduler.runFor(Duration.ofMillis(milliseconds));
     assertThat(future).isDone();
     return future.join();
+  }
+
+  /** Returns a handle whose reads moved from server 0 to server 1 while server 0 restarted. */
+  private TableService restartServerOfReader() {
+    TableService reader =
+        Stream.generate(router::createService)
+            .filter(candidate -> readWithin(candidate, 65) == 0)
+            .findFirst()
+            .orElseThrow();
+    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(readWithin(reader, 1000)).isEqualTo(1);
+    servers.get(0).failureCode = null;
+    return reader;
   }
 }
