@@ -54,16 +54,9 @@ final class KeySamples {
   }
 
   private int countSamplesBelow(long sample, boolean includesEqual) {
-    int low = 0;
-    for (int high = samples.length; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (Long.compareUnsigned(samples[middle], sample) < (includesEqual ? 1 : 0)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    int minOrder = includesEqual ? 1 : 0;
+    return Search.findFirst(
+        0, samples.length, index -> Long.compareUnsigned(samples[index], sample) >= minOrder);
   }
 
   /** Pads with zeros, so a lower sample implies a lower key. */
