@@ -55,6 +55,14 @@ encodings return wrong values or throw after a skip. Page filters on imported fi
 groups are now read whole. A differential run on pyspark 4.1.2 then matched Spark's own reader for 40 columns,
 with nulls, nesting and widened types, on files from Tablelog, Spark and pyarrow with both page versions.
 
+A second wrong answer hid behind a remark that Spark's own reader misread the test's file. Spark's `DELTA_BYTE_ARRAY` decoder
+copies from `buffer.array()` at `buffer.position()` and ignores `arrayOffset()`. Decompression returns a new array, so only
+uncompressed pages are affected, and only if their buffer is a slice. Stock Spark gets slices from Hadoop's vectored reads: with
+`parquet.hadoop.vectored.io.enabled=false` it reads the file correctly. `RangeInputStream` returned slices of its first request,
+which holds a whole file of up to 2 MiB, or the last 128 KiB of a larger one. The test's file had 50,021 rows and was too large
+to show it. With 5,003 rows, strings, binaries and wide decimals came back wrong, without an error. The stream now copies
+those ranges. The decoders' other uses of `array()` add the offset, or read Spark's own vectors.
+
 An attempt to run the comparison on an idle 32-core machine gave nothing for the new code: I set a
 timeout of 570 s for a script that prints its table only at the end, and all three runs exceeded it. The old code,
 without peers and with 8 threads, had these medians there, in milliseconds, in three runs:

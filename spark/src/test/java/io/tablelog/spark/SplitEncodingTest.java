@@ -34,13 +34,19 @@ class SplitEncodingTest extends SparkFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "v1, true, INT96, none",
-    "v1, false, TIMESTAMP_MILLIS, none",
-    "v2, false, TIMESTAMP_MICROS, none",
-    "v2, true, TIMESTAMP_MICROS, snappy"
+    "v1, true, INT96, none, 50021",
+    "v1, false, TIMESTAMP_MILLIS, none, 50021",
+    "v2, false, TIMESTAMP_MICROS, none, 50021",
+    "v2, true, TIMESTAMP_MICROS, snappy, 50021",
+    // A file of this size is fetched in one request, so its column chunks share one array.
+    "v2, false, TIMESTAMP_MICROS, none, 5003"
   })
   void readsTheSameRowsAsParquet(
-      String writerVersion, boolean usesDictionary, String timestampType, String codec) {
+      String writerVersion,
+      boolean usesDictionary,
+      String timestampType,
+      String codec,
+      int rowCount) {
     String location = directory.resolve("files").toString();
     String columns =
         IntStream.range(0, EXPRESSIONS.size())
@@ -51,7 +57,9 @@ class SplitEncodingTest extends SparkFixture {
             .collect(Collectors.joining(", "));
     runSql("SET spark.sql.parquet.outputTimestampType=" + timestampType);
     spark
-        .sql("SELECT id, sha2(string(id), 512) AS text, " + columns + " FROM range(0, 50021, 1, 1)")
+        .sql(
+            "SELECT id, sha2(string(id), 512) AS text, %s FROM range(0, %d, 1, 1)"
+                .formatted(columns, rowCount))
         .write()
         .option("parquet.writer.version", writerVersion)
         .option("parquet.enable.dictionary", usesDictionary)
@@ -72,7 +80,7 @@ class SplitEncodingTest extends SparkFixture {
             .collect(Collectors.joining(", "));
     for (String condition :
         List.of("true", "id BETWEEN 9001 AND 43000", "id IN (3, 25001, 50020)")) {
-      String query = "SELECT count(*), " + hashes + " FROM ";
+      String query = "SELECT count(*), sum(hash(id, text)), " + hashes + " FROM ";
       List<String> expected = queryRows(query + "expected WHERE " + condition);
       assertThat(queryRows(query + "t WHERE " + condition)).as(condition).isEqualTo(expected);
     }

@@ -104,10 +104,14 @@ public final class RangeInputStream extends SeekableInputStream {
     }
   }
 
+  /**
+   * Returns a buffer that starts at index 0 of its array. Spark 4.1's {@code DELTA_BYTE_ARRAY}
+   * decoder ignores {@link ByteBuffer#arrayOffset}, so it misreads uncompressed pages of a slice.
+   */
   private CompletableFuture<ByteBuffer> readRange(long offset, int length) {
     if (offset >= tailOffset) {
       return tail.thenApply(
-          bytes -> ByteBuffer.wrap(bytes, (int) (offset - tailOffset), length).slice());
+          bytes -> ByteBuffer.allocate(length).put(0, bytes, (int) (offset - tailOffset), length));
     } else if (length <= MAX_REQUEST_BYTES) {
       return requestRange(offset, length).thenApply(ByteBuffer::wrap);
     }
