@@ -27,6 +27,16 @@ class RowCommandsTest {
   }
 
   @Test
+  void createsNoTableForRefusedImport() throws IOException {
+    Path lake = Files.createDirectory(directory.resolve("lake"));
+    Path fixtures = Path.of("../data/src/test/resources/fixtures/import");
+    Files.copy(fixtures.resolve("int96-nanos-none.parquet"), lake.resolve("0.parquet"));
+    assertThat(runner.runFailure(2, "import", "new", lake.toString(), "--create"))
+        .contains("has nanoseconds");
+    assertThat(runner.runText("tables")).doesNotContain("new");
+  }
+
+  @Test
   void runsEachJobExactlyOnce() throws IOException {
     String[][] commands = {
       {

@@ -25,6 +25,8 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.importing.ImportJob;
 import io.tablelog.jobs.importing.ImportSource;
+import io.tablelog.jobs.importing.ResumingInspector;
+import io.tablelog.jobs.importing.SourceInspector;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -37,10 +39,11 @@ import java.util.function.Function;
  * disk. Thread-safe: share one engine, and close it after its jobs and results.
  *
  * <pre>{@code
- * try (Catalog catalog = Catalog.open(warehouse); DataEngine engine = DataEngine.open()) {
+ * try (Catalog catalog = Catalog.openWarehouse(warehouse);
+ *     DataEngine engine = DataEngine.openEngine()) {
  *   Table table = catalog.loadTable("user_tags");
  *   RowSource rows = RowSource.ofRows(List.of("id", "tag"), List.of(List.of(1, "new")));
- *   engine.append(table, rows).commit(BatchId.of("signups", batchNumber));
+ *   engine.appendRows(table, rows).commitBatch(BatchId.of("signups", batchNumber));
  * }
  * }</pre>
  *
@@ -49,11 +52,13 @@ import java.util.function.Function;
  */
 public final class DataEngine implements AutoCloseable {
   private final Database database;
-  private final Path importJournalDirectory;
+  private final SourceInspector importInspector;
 
   private DataEngine(Database database, Path importJournalDirectory) {
     this.database = database;
-    this.importJournalDirectory = importJournalDirectory;
+    this.importInspector =
+        new ResumingInspector(
+            database.getFileStores(), importJournalDirectory, database.getProgress());
   }
 
   /** Opens an engine with default settings. */
@@ -105,13 +110,18 @@ public final class DataEngine implements AutoCloseable {
 
   /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */
   public Job importFiles(Table table, String location) {
-    FileStores stores = database.getFileStores();
-    return new ImportJob(
-        table,
-        stores,
-        () -> ImportSource.listDirectory(stores, location),
-        importJournalDirectory,
-        database.getProgress());
+    return ImportJob.createJob(table, database.getFileStores(), location, importInspector);
+  }
+
+  /**
+   * Inspects the files in {@code location}, creates a table for them, and returns the job that adds
+   * them.
+   *
+   * @throws IllegalArgumentException if a file is refused; no table is created
+   */
+  public Job createTableForImport(Catalog catalog, String tableName, String location) {
+    return ImportJob.createTableAndJob(
+        catalog, tableName, database.getFileStores(), location, importInspector);
   }
 
   /** Derives the definition of a table into which {@code location} can be imported. */

@@ -146,6 +146,33 @@ class ImportTest extends WarehouseTest {
   }
 
   @Test
+  void createsTableOnlyIfEveryFileIsAccepted() throws Exception {
+    writeParquet("lake/p=1/0.parquet", "SELECT 1 AS id");
+    writeParquet("lake/p=2/0.parquet", "SELECT 'two' AS id");
+    assertThatThrownBy(() -> engine.createTableForImport(catalog, "t", getLocation()))
+        .hasMessageContaining("column 'id' has type");
+    assertThat(catalog.listTables()).isEmpty();
+
+    writeParquet("lake/p=2/0.parquet", "SELECT 2 AS id");
+    AtomicInteger footerCount = new AtomicInteger();
+    Job job = engine.createTableForImport(catalog, "t", getLocation());
+    progress = (phase, completedCount, totalCount) -> footerCount.incrementAndGet();
+    job.commitWithoutBatchId();
+    assertThat(footerCount).hasValue(0);
+    assertThat(readTable()).containsExactly("1|1", "2|2");
+  }
+
+  @Test
+  void createsNoTableOverTheImportedFiles() throws Exception {
+    writeParquet("lake/t/0.parquet", "SELECT 1 AS id");
+    try (Catalog other = Catalog.openWarehouse(getLocation())) {
+      assertThatThrownBy(() -> engine.createTableForImport(other, "t", getLocation() + "/t"))
+          .hasMessageContaining("the directory of the new table");
+      assertThat(other.listTables()).isEmpty();
+    }
+  }
+
+  @Test
   void importsWithoutUsableJournal() throws Exception {
     writeFile("journals", "not a directory");
     writeParquet("lake/0.parquet", "SELECT 1 AS id");

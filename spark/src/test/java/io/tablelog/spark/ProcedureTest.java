@@ -95,6 +95,16 @@ class ProcedureTest extends SparkFixture {
   }
 
   @Test
+  void createsNoTableForRefusedImport() {
+    String location = directory.resolve("mixed").toString();
+    spark.sql("SELECT 1 AS id").write().parquet(location + "/p=1");
+    spark.sql("SELECT 'two' AS id").write().parquet(location + "/p=2");
+    assertThatThrownBy(() -> runSql("CALL lake.system.import('mixed', '" + location + "')"))
+        .hasStackTraceContaining("column 'id' has type");
+    assertThat(catalog.listTables()).containsExactly("t");
+  }
+
+  @Test
   void importsHivePartitionedFilesInPlace() {
     String location = directory.resolve("existing files").toString();
     spark

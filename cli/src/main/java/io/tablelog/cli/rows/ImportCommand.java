@@ -34,14 +34,14 @@ public final class ImportCommand extends JobCommand {
   private boolean create;
 
   @Override
-  Table openTable(Catalog catalog, DataEngine engine, String name) {
+  Job prepareJob(Catalog catalog, DataEngine engine, String name) {
     try {
-      return catalog.loadTable(name);
+      return super.prepareJob(catalog, engine, name);
     } catch (TableNotFoundException e) {
       if (!create) {
         throw e;
       }
-      return catalog.createTable(name, engine.inferDefinition(location));
+      return engine.createTableForImport(catalog, name, location);
     }
   }
 

@@ -20,8 +20,8 @@ abstract class JobCommand extends EngineCommand {
 
   abstract Job createJob(DataEngine engine, Table table);
 
-  Table openTable(Catalog catalog, DataEngine engine, String name) {
-    return catalog.loadTable(name);
+  Job prepareJob(Catalog catalog, DataEngine engine, String name) {
+    return createJob(engine, catalog.loadTable(name));
   }
 
   Optional<BatchId> chooseBatch(BatchOptions options) {
@@ -38,7 +38,7 @@ abstract class JobCommand extends EngineCommand {
     JobResult result =
         runWithProgress(
             () -> {
-              Job job = createJob(engine, openTable(catalog, engine, tableName));
+              Job job = prepareJob(catalog, engine, tableName);
               return chooseBatch(batchOptions)
                   .map(job::commitBatch)
                   .orElseGet(job::commitWithoutBatchId);

@@ -1,10 +1,12 @@
 package io.tablelog.jobs.importing;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
@@ -12,49 +14,68 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
-import io.tablelog.jobs.ProgressListener;
-import io.tablelog.jobs.Transfers;
-import io.tablelog.storage.ObjectInfo;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Adds the Parquet files below a directory to a table, in one commit, without copying them. An
- * interrupted import resumes from a local journal, and reads only the footers that it lacks.
- */
+/** Adds the Parquet files below a directory to a table, in one commit, without copying them. */
 public final class ImportJob extends Job {
-  private static final int FOOTER_CONCURRENCY = 256;
-
-  private final FileStores stores;
   private final Supplier<ImportSource> sourceSupplier;
-  private final Path journalDirectory;
-  private final ProgressListener progress;
+  private final SourceInspector inspector;
 
-  /** Creates a job that calls {@code sourceSupplier} only if its batch is not committed. */
-  public ImportJob(
+  /** The files that were inspected before the table was created. */
+  private final Map<TableDefinition, List<DataFile>> filesByDefinition;
+
+  private ImportJob(
       Table table,
-      FileStores stores,
       Supplier<ImportSource> sourceSupplier,
-      Path journalDirectory,
-      ProgressListener progress) {
+      SourceInspector inspector,
+      Map<TableDefinition, List<DataFile>> filesByDefinition) {
     super(table);
-    this.stores = stores;
     this.sourceSupplier = sourceSupplier;
-    this.journalDirectory = journalDirectory;
-    this.progress = progress;
+    this.inspector = inspector;
+    this.filesByDefinition = filesByDefinition;
+  }
+
+  /** Creates a job that lists {@code location} only if its batch is not committed. */
+  public static ImportJob createJob(
+      Table table, FileStores stores, String location, SourceInspector inspector) {
+    return new ImportJob(
+        table, () -> ImportSource.listDirectory(stores, location), inspector, Map.of());
+  }
+
+  /**
+   * Inspects the files, creates a table with their columns and partitioning, and returns the job
+   * that adds them.
+   *
+   * @throws IllegalArgumentException if a file is refused; no table is created
+   */
+  public static ImportJob createTableAndJob(
+      Catalog catalog,
+      String tableName,
+      FileStores stores,
+      String location,
+      SourceInspector inspector) {
+    ImportSource source = ImportSource.listDirectory(stores, location);
+    String tablePrefix = catalog.getObjectStore().getLocation(tableName) + "/";
+    checkArgument(
+        source.files().stream()
+            .noneMatch(file -> (source.directory() + "/" + file.key()).startsWith(tablePrefix)),
+        "Cannot import %s: it has files inside %s, the directory of the new table",
+        location,
+        tablePrefix);
+    TableDefinition definition = source.inferDefinition(stores);
+    List<DataFile> files = inspector.inspectFiles(source, definition);
+    Table table = catalog.createTable(tableName, definition);
+    return new ImportJob(table, () -> source, inspector, Map.of(definition, files));
   }
 
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
     ImportSource source = sourceSupplier.get();
     return batch == null
-        ? new ImportJob(table, stores, () -> source, journalDirectory, progress)
+        ? new ImportJob(table, () -> source, inspector, filesByDefinition)
             .commitBatch(deriveBatchId(source))
         : importFiles(source, batch);
   }
@@ -69,42 +90,13 @@ public final class ImportJob extends Job {
   }
 
   private JobResult importFiles(ImportSource source, BatchId batch) {
-    String name = ImportJournal.hashText(table.getLocation() + "\n" + source.directory());
-    Path journalPath = journalDirectory.resolve("tablelog-import-" + name);
-    TableDefinition definition = table.getDefinition();
-    try (ImportJournal journal = new ImportJournal(journalPath, definition, source.directory())) {
-      List<DataFile> files = inspectFiles(source, definition, journal);
-      Committed committed = table.importFiles(source.directory(), files, batch);
-      journal.deleteFile();
-      return JobResult.createResult(committed, files, List.of(), 1);
-    }
-  }
-
-  private List<DataFile> inspectFiles(
-      ImportSource source, TableDefinition definition, ImportJournal journal) {
-    List<DataFile> files = new ArrayList<>();
-    List<ObjectInfo> remaining = new ArrayList<>();
-    source
-        .files()
-        .forEach(
-            object ->
-                journal.findFile(object).ifPresentOrElse(files::add, () -> remaining.add(object)));
-    AtomicLong completedCount = new AtomicLong(files.size());
-    Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
-        object ->
-            FileInspector.inspectFile(
-                    stores, definition, source.directory(), object.key(), object.byteCount())
-                .thenApply(
-                    file -> {
-                      journal.recordFile(object, file);
-                      progress.reportProgress(
-                          "Reading footers",
-                          completedCount.incrementAndGet(),
-                          source.files().size());
-                      return file;
-                    });
-    files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
-    files.removeIf(file -> file.getRowCount() == 0);
-    return files;
+    TableDefinition definition = table.getSnapshot().getDefinition();
+    List<DataFile> inspected = filesByDefinition.get(definition);
+    List<DataFile> files =
+        (inspected == null ? inspector.inspectFiles(source, definition) : inspected)
+            .stream().filter(file -> file.getRowCount() > 0).toList();
+    Committed committed = table.importFiles(source.directory(), files, batch);
+    inspector.discardProgress(source);
+    return JobResult.createResult(committed, files, List.of(), 1);
   }
 }

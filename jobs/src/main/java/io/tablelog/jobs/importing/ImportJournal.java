@@ -49,7 +49,7 @@ final class ImportJournal implements AutoCloseable {
             .forEach(parts -> encodingsByKey.put(parts[0], parts[1]));
       }
     } catch (IOException | UncheckedIOException e) {
-      logFailure(e);
+      logFailure(path, e);
     }
   }
 
@@ -69,18 +69,17 @@ final class ImportJournal implements AutoCloseable {
       // The leading newline ends a line that a killed process left incomplete.
       writer.write("\n" + key + " " + encoding + " " + hashText(key + encoding));
     } catch (IOException e) {
-      logFailure(e);
+      logFailure(path, e);
       close();
     }
   }
 
   /** Deletes the journal of a committed import. */
-  void deleteFile() {
-    close();
+  static void deleteFile(Path path) {
     try {
       Files.deleteIfExists(path);
     } catch (IOException e) {
-      logFailure(e);
+      logFailure(path, e);
     }
   }
 
@@ -89,12 +88,12 @@ final class ImportJournal implements AutoCloseable {
     try {
       writer.close();
     } catch (IOException e) {
-      logFailure(e);
+      logFailure(path, e);
     }
     writer = Writer.nullWriter();
   }
 
-  private void logFailure(Exception failure) {
+  private static void logFailure(Path path, Exception failure) {
     LOG.warn("Continuing without the import journal {}: {}", path, failure.toString());
   }
 }

@@ -4,11 +4,16 @@ import static io.tablelog.spark.procedure.SqlProcedure.addBatchParameters;
 import static io.tablelog.spark.procedure.SqlProcedure.allowValue;
 import static io.tablelog.spark.procedure.SqlProcedure.requireText;
 
+import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.Transaction;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.importing.ImportJob;
+import io.tablelog.jobs.importing.SourceInspector;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.spark.procedure.SqlProcedure.Arguments;
 import io.tablelog.spark.procedure.SqlProcedure.Result;
@@ -117,8 +122,18 @@ public final class Procedures {
   }
 
   private static Result importFiles(Warehouse warehouse, Arguments arguments) {
-    return arguments.commitJob(
-        SparkImportJob.createJob(
-            warehouse, arguments.getText("table"), arguments.getText("location")));
+    String tableName = arguments.getText("table");
+    String location = arguments.getText("location");
+    FileStores stores = warehouse.getStorage().getStores();
+    SourceInspector inspector = new ExecutorInspector(warehouse.getStorage());
+    Job job;
+    try {
+      job = ImportJob.createJob(warehouse.loadHead(tableName).table(), stores, location, inspector);
+    } catch (TableNotFoundException e) {
+      job =
+          ImportJob.createTableAndJob(
+              warehouse.getCatalog(), tableName, stores, location, inspector);
+    }
+    return arguments.commitJob(job);
   }
 }

@@ -1,0 +1,67 @@
+package io.tablelog.jobs.importing;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.FileStores;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.Transfers;
+import io.tablelog.storage.ObjectInfo;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** Inspects files in this process, and reads only the footers that its local journal lacks. */
+public final class ResumingInspector implements SourceInspector {
+  private static final int FOOTER_CONCURRENCY = 256;
+
+  private final FileStores stores;
+  private final Path journalDirectory;
+  private final ProgressListener progress;
+
+  public ResumingInspector(FileStores stores, Path journalDirectory, ProgressListener progress) {
+    this.stores = stores;
+    this.journalDirectory = journalDirectory;
+    this.progress = progress;
+  }
+
+  @Override
+  public List<DataFile> inspectFiles(ImportSource source, TableDefinition definition) {
+    try (ImportJournal journal =
+        new ImportJournal(getJournalPath(source), definition, source.directory())) {
+      List<DataFile> files = new ArrayList<>();
+      List<ObjectInfo> remaining = new ArrayList<>();
+      for (ObjectInfo object : source.files()) {
+        journal.findFile(object).ifPresentOrElse(files::add, () -> remaining.add(object));
+      }
+      AtomicLong completedCount = new AtomicLong(files.size());
+      Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
+          object ->
+              FileInspector.inspectFile(
+                      stores, definition, source.directory(), object.key(), object.byteCount())
+                  .thenApply(
+                      file -> {
+                        journal.recordFile(object, file);
+                        progress.reportProgress(
+                            "Reading footers",
+                            completedCount.incrementAndGet(),
+                            source.files().size());
+                        return file;
+                      });
+      files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
+      return files;
+    }
+  }
+
+  @Override
+  public void discardProgress(ImportSource source) {
+    ImportJournal.deleteFile(getJournalPath(source));
+  }
+
+  private Path getJournalPath(ImportSource source) {
+    return journalDirectory.resolve(
+        "tablelog-import-" + ImportJournal.hashText(source.directory()));
+  }
+}

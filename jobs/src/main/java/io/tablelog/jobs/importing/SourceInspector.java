@@ -1,0 +1,18 @@
+package io.tablelog.jobs.importing;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.List;
+
+/** Runs {@link FileInspector} on all files of an import, in this process or in a cluster. */
+public interface SourceInspector {
+  /**
+   * Describes every file of {@code source}.
+   *
+   * @throws IllegalArgumentException if a table with {@code definition} would misread a file
+   */
+  List<DataFile> inspectFiles(ImportSource source, TableDefinition definition);
+
+  /** Deletes what was saved for resuming the import of {@code source}, which is committed. */
+  default void discardProgress(ImportSource source) {}
+}
