@@ -10,7 +10,9 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.routing.ReadWindow;
 import io.tablelog.core.routing.RetryingTableService;
 import io.tablelog.core.service.TableService;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The service of one table handle: requests are retried, and reads pass the table's window. */
 record HandleService(RetryingTableService retrying, ReadWindow window) implements TableService {
@@ -26,9 +28,11 @@ record HandleService(RetryingTableService retrying, ReadWindow window) implement
 
   @Override
   public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-    return window.submitRead(
-        remainingTimeout ->
-            retrying.readSnapshot(request, remainingTimeout, window::recordAttempt));
+    Function<Duration, CompletableFuture<ReadResponse>> send =
+        remainingTimeout -> retrying.readSnapshot(request, remainingTimeout, window::recordAttempt);
+    return request.getResumeToken().isEmpty()
+        ? window.submitRead(send)
+        : window.submitContinuation(send);
   }
 
   @Override

@@ -104,7 +104,7 @@ final class DashboardJob {
                   }
                   ReadCall.Consistency mode =
                       version.isPresent() ? ReadCall.Consistency.TIME_TRAVEL : consistency;
-                  // A queue of small answers would cost more than their digests, and has no bound.
+                  // A queue of small answers would cost more than their digests.
                   Executor digester =
                       sample.kind == CallSample.Kind.PARTITION_PLAN
                           ? Runnable::run

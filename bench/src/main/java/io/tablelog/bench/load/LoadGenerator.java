@@ -1,7 +1,5 @@
 package io.tablelog.bench.load;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.bench.driver.SystemUnderTest;
@@ -24,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,8 +47,9 @@ public final class LoadGenerator {
   private final ReadCall.Consistency dashboardConsistency;
   private final Measurements measurements = new Measurements();
   private final ExecutorService workers =
-      Executors.newCachedThreadPool(createThreadFactory("worker"));
-  private final ExecutorService digesters;
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("bench-worker-%d").build());
+  private final DigestPool digesters;
   private final List<EventLoop> clientLoops;
   private final List<EventLoop> mergeLoops;
   private final EventLoop controlLoop;
@@ -76,7 +74,7 @@ public final class LoadGenerator {
     this.clock = clock;
     this.dashboardConsistency = dashboardConsistency;
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
-    digesters = Executors.newFixedThreadPool(threadCount, createThreadFactory("digest"));
+    digesters = new DigestPool(threadCount);
     // Merges handle long file lists, so they have their own threads and their own bulk calls.
     clientLoops =
         Stream.generate(() -> new EventLoop(clock, measurements)).limit(threadCount).toList();
@@ -326,20 +324,11 @@ public final class LoadGenerator {
     for (EventLoop loop : Iterables.concat(mergeLoops, List.of(controlLoop))) {
       loop.stopLoop();
     }
-    digesters.shutdown();
     workers.shutdownNow();
-    checkState(
-        digesters.awaitTermination(10, TimeUnit.MINUTES), "The scan digests were not completed");
+    digesters.stopPool();
     // Fault injection restores the nodes when it is interrupted.
     if (!workers.awaitTermination(30, TimeUnit.SECONDS)) {
       measurements.recordError("shutdown", new TimeoutException("A worker thread did not stop"));
     }
-  }
-
-  private static ThreadFactory createThreadFactory(String name) {
-    return new ThreadFactoryBuilder()
-        .setDaemon(true)
-        .setNameFormat("bench-" + name + "-%d")
-        .build();
   }
 }

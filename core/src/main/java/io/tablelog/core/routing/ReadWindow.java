@@ -1,5 +1,6 @@
 package io.tablelog.core.routing;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the reads of one table that a catalog has in progress, retries included. Further reads
  * wait here, where they cost the servers nothing and hold no response. The limit shrinks while
- * servers report congestion or overload. Thread-safe.
+ * servers report congestion or overload, and while responses are large. Thread-safe.
  */
 public final class ReadWindow {
   /** Enough for 20,000 linearizable plans a second. */
@@ -28,6 +29,18 @@ public final class ReadWindow {
    */
   static final Duration MAX_ORDERED_WAIT = Duration.ofMillis(250);
 
+  /** Limits the expected size of the responses in flight, which a slow client holds in memory. */
+  static final int MAX_RESPONSE_BYTE_COUNT = 64 << 20;
+
+  /**
+   * Each waiting continuation belongs to a plan whose earlier pages are in memory, so no new read
+   * starts while more are waiting. Up to this count the two kinds alternate, and a few long scans
+   * cannot starve the other reads.
+   */
+  static final int MAX_WAITING_CONTINUATION_COUNT = 16;
+
+  private static final double RESPONSE_SIZE_WEIGHT = 1.0 / 64;
+
   private record WaitingRead(
       Function<Duration, CompletableFuture<ReadResponse>> send,
       long arrivalNanos,
@@ -38,7 +51,10 @@ public final class ReadWindow {
   private final Duration timeout;
   private final int maxWaitingCount;
   private final Deque<WaitingRead> waiting = new ArrayDeque<>();
+  private final Deque<WaitingRead> continuations = new ArrayDeque<>();
   private double size = MAX_SIZE;
+  private double averageResponseByteCount;
+  private boolean startedContinuationLast;
   private int runningCount;
   private Scheduler.@Nullable Cancellable expiryTimer;
 
@@ -55,16 +71,27 @@ public final class ReadWindow {
    */
   public CompletableFuture<ReadResponse> submitRead(
       Function<Duration, CompletableFuture<ReadResponse>> send) {
+    return submitTo(waiting, send);
+  }
+
+  /** Like {@link #submitRead}, for a later page of a plan. It passes the waiting new reads. */
+  public CompletableFuture<ReadResponse> submitContinuation(
+      Function<Duration, CompletableFuture<ReadResponse>> send) {
+    return submitTo(continuations, send);
+  }
+
+  private CompletableFuture<ReadResponse> submitTo(
+      Deque<WaitingRead> queue, Function<Duration, CompletableFuture<ReadResponse>> send) {
     WaitingRead read = new WaitingRead(send, scheduler.getNanoTime(), new CompletableFuture<>());
     WaitingRead evicted = null;
     boolean startsNow;
     synchronized (this) {
-      startsNow = waiting.isEmpty() && runningCount < size;
+      startsNow = !hasWaitingReads() && hasCapacity();
       if (startsNow) {
         runningCount++;
       } else {
-        waiting.addLast(read);
-        evicted = waiting.size() > maxWaitingCount ? waiting.removeFirst() : null;
+        queue.addLast(read);
+        evicted = queue.size() > maxWaitingCount ? queue.removeFirst() : null;
         scheduleExpiry();
       }
     }
@@ -84,6 +111,8 @@ public final class ReadWindow {
   public synchronized void recordAttempt(
       @Nullable ReadResponse response, @Nullable Throwable failure) {
     if (response != null) {
+      averageResponseByteCount +=
+          RESPONSE_SIZE_WEIGHT * (response.getFiles().size() - averageResponseByteCount);
       size =
           response.getCongested()
               ? Math.max(1, size - 0.5)
@@ -93,6 +122,14 @@ public final class ReadWindow {
         && refusal.getCode() == ServiceException.Code.OVERLOADED) {
       size = Math.max(1, size - 1);
     }
+  }
+
+  private boolean hasWaitingReads() {
+    return !waiting.isEmpty() || !continuations.isEmpty();
+  }
+
+  private boolean hasCapacity() {
+    return runningCount < size && runningCount * averageResponseByteCount < MAX_RESPONSE_BYTE_COUNT;
   }
 
   private void startRead(WaitingRead read, Duration remainingTimeout) {
@@ -111,31 +148,45 @@ public final class ReadWindow {
 
   private synchronized void releaseSlot() {
     runningCount--;
-    while (!waiting.isEmpty() && runningCount < size) {
+    while (hasWaitingReads() && hasCapacity()) {
       runningCount++;
-      boolean isOrdered = measureWait(waiting.getFirst()).compareTo(MAX_ORDERED_WAIT) < 0;
-      WaitingRead next = isOrdered ? waiting.removeFirst() : waiting.removeLast();
+      WaitingRead next = removeNextRead();
       // Reads that complete at once would otherwise recurse through the whole backlog.
       scheduler.execute(() -> startRead(next, timeout.minus(measureWait(next))));
     }
-    if (waiting.isEmpty() && expiryTimer != null) {
+    if (!hasWaitingReads() && expiryTimer != null) {
       expiryTimer.cancelTask();
       expiryTimer = null;
     }
   }
 
+  private WaitingRead removeNextRead() {
+    startedContinuationLast =
+        waiting.isEmpty()
+            || continuations.size()
+                > (startedContinuationLast ? MAX_WAITING_CONTINUATION_COUNT : 0);
+    if (startedContinuationLast) {
+      return continuations.removeFirst();
+    }
+    boolean isOrdered = measureOldestWait(waiting).compareTo(MAX_ORDERED_WAIT) < 0;
+    return isOrdered ? waiting.removeFirst() : waiting.removeLast();
+  }
+
   private synchronized void scheduleExpiry() {
-    if (expiryTimer == null && !waiting.isEmpty()) {
-      expiryTimer =
-          scheduler.scheduleTask(timeout.minus(measureWait(waiting.getFirst())), this::expireReads);
+    if (expiryTimer == null && hasWaitingReads()) {
+      Duration oldestWait =
+          Comparators.max(measureOldestWait(waiting), measureOldestWait(continuations));
+      expiryTimer = scheduler.scheduleTask(timeout.minus(oldestWait), this::expireReads);
     }
   }
 
   private void expireReads() {
     List<WaitingRead> expired = new ArrayList<>();
     synchronized (this) {
-      while (!waiting.isEmpty() && measureWait(waiting.getFirst()).compareTo(timeout) >= 0) {
-        expired.add(waiting.removeFirst());
+      for (Deque<WaitingRead> queue : List.of(waiting, continuations)) {
+        while (!queue.isEmpty() && measureOldestWait(queue).compareTo(timeout) >= 0) {
+          expired.add(queue.removeFirst());
+        }
       }
       expiryTimer = null;
       scheduleExpiry();
@@ -145,6 +196,10 @@ public final class ReadWindow {
           read,
           "the read was not sent within the request timeout of " + timeout.toMillis() + " ms");
     }
+  }
+
+  private Duration measureOldestWait(Deque<WaitingRead> queue) {
+    return queue.isEmpty() ? Duration.ZERO : measureWait(queue.getFirst());
   }
 
   private Duration measureWait(WaitingRead read) {

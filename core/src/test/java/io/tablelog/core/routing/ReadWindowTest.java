@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.service.ServiceException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ReadWindowTest {
@@ -26,6 +28,8 @@ class ReadWindowTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final ReadWindow window = new ReadWindow("events", scheduler, TIMEOUT, MAX_WAITING_COUNT);
   private final Deque<SentRead> sentReads = new ArrayDeque<>();
+  private int startedPlanCount;
+  private int finishedPlanCount;
 
   @Test
   void sendsABurstInArrivalOrderAsSlotsBecomeFree() {
@@ -115,15 +119,77 @@ class ReadWindowTest {
     assertThat(reads).allMatch(read -> RESPONSE.equals(read.getNow(null)));
   }
 
+  @Test
+  void boundsThePlansThatHoldPagesWhileABacklogDrains() {
+    int planCount = 10 * ReadWindow.MAX_SIZE;
+    for (int index = 0; index < planCount; index++) {
+      var unused = window.submitRead(createSender("first page")).thenRun(() -> startPlan(20));
+    }
+    scheduler.runFor(Duration.ofMillis(1));
+    int maxUnfinishedCount = 0;
+    while (!sentReads.isEmpty()) {
+      answerOldestRead();
+      maxUnfinishedCount = Math.max(maxUnfinishedCount, startedPlanCount - finishedPlanCount);
+    }
+    assertThat(finishedPlanCount).isEqualTo(planCount);
+    assertThat(maxUnfinishedCount)
+        .isLessThanOrEqualTo(ReadWindow.MAX_SIZE + ReadWindow.MAX_WAITING_CONTINUATION_COUNT + 1);
+  }
+
+  @Test
+  void alternatesNewReadsWithAFewContinuations() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    submitReads("new", 2);
+    for (int index = 0; index < 3; index++) {
+      var unused = window.submitContinuation(createSender("continuation"));
+    }
+    for (int index = 0; index < 5; index++) {
+      answerOldestRead();
+    }
+    assertThat(sentReads.stream().map(SentRead::name).filter(name -> !name.equals("running")))
+        .containsExactly("continuation", "new", "continuation", "new", "continuation");
+  }
+
+  @Test
+  void failsAWaitingContinuationAtItsTimeout() {
+    submitReads("running", ReadWindow.MAX_SIZE);
+    CompletableFuture<ReadResponse> page = window.submitContinuation(createSender("continuation"));
+    scheduler.runFor(TIMEOUT);
+    assertThatThrownBy(() -> page.getNow(RESPONSE)).hasMessageContaining("timeout of 60000 ms");
+  }
+
+  @Test
+  void limitsTheExpectedBytesOfResponsesInFlight() {
+    int pageByteCount = 2 << 20;
+    ReadResponse page =
+        ReadResponse.newBuilder().setFiles(ByteString.copyFrom(new byte[pageByteCount])).build();
+    for (int index = 0; index < 1000; index++) {
+      window.recordAttempt(page, null);
+    }
+    submitReads("read", ReadWindow.MAX_SIZE);
+    assertThat(sentReads).hasSize(ReadWindow.MAX_RESPONSE_BYTE_COUNT / pageByteCount + 1);
+  }
+
+  private void startPlan(int continuationCount) {
+    startedPlanCount++;
+    CompletableFuture<ReadResponse> page = completedFuture(RESPONSE);
+    for (int index = 0; index < continuationCount; index++) {
+      page = page.thenCompose(previous -> window.submitContinuation(createSender("continuation")));
+    }
+    var unused = page.thenRun(() -> finishedPlanCount++);
+  }
+
+  private Function<Duration, CompletableFuture<ReadResponse>> createSender(String name) {
+    return timeout -> {
+      sentReads.add(new SentRead(name, timeout, new CompletableFuture<>()));
+      return sentReads.getLast().response();
+    };
+  }
+
   private List<CompletableFuture<ReadResponse>> submitReads(String name, int readCount) {
     List<CompletableFuture<ReadResponse>> results = new ArrayList<>();
     for (int index = 0; index < readCount; index++) {
-      results.add(
-          window.submitRead(
-              timeout -> {
-                sentReads.add(new SentRead(name, timeout, new CompletableFuture<>()));
-                return sentReads.getLast().response();
-              }));
+      results.add(window.submitRead(createSender(name)));
     }
     return results;
   }
