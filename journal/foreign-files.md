@@ -23,6 +23,7 @@ column is now read. That is the main cost of this change, and it is not measured
 | Strings from parquet-mr before 1.10 (Spark 2.3), whose deprecated bounds are in signed byte order | With `é` in a row group, DuckDB found no `'a'`, and took every row to be greater than `'zz'`. A delete could remove wrong rows. | Such a column passes through a lambda. A list index, a subquery and `coalesce` did not hide the bounds from the optimizer. |
 | The legacy calendar in `append` | Shifted days | The import's check |
 | A truncated `.zst` file | 66,924 of 200,000 rows were committed | Java decompresses the file |
+| A `.gz` file of several members with a damaged later header, or a `.zst` file of 0 bytes | The rest of the rows, or all, were dropped without an error | Refused |
 | `01/02/24` with `%d/%m/%Y` | The year 24 | Refused |
 | The row `2,"Smith, Ann"` under the header `a, b` | The values `2,"Smith` and `Ann"` | Refused |
 

@@ -1,10 +1,12 @@
 package io.tablelog.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.primitives.Bytes;
 import io.tablelog.client.Table;
 import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -121,15 +124,8 @@ class InputFileTest extends WarehouseTest {
   @ParameterizedTest
   @ValueSource(strings = {"gz", "zst"})
   void readsCompressedFileOnlyIfItIsComplete(String extension) throws IOException {
-    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-    try (OutputStream output =
-        extension.equals("gz") ? new GZIPOutputStream(buffer) : new ZstdOutputStream(buffer)) {
-      output.write("\ufefftag\n".getBytes(UTF_8));
-      for (int index = 0; index < 200_000; index++) {
-        output.write((index + "é\n").getBytes(UTF_8));
-      }
-    }
-    byte[] bytes = buffer.toByteArray();
+    String rows = IntStream.range(0, 200_000).mapToObj("%dé\n"::formatted).collect(joining());
+    byte[] bytes = compressText("\ufefftag\n" + rows, extension);
     Path path = directory.resolve("a.csv." + extension);
     Table table = createTable("tag string");
 
@@ -138,6 +134,32 @@ class InputFileTest extends WarehouseTest {
     appendFile(table, Files.write(path, bytes));
     assertThat(queryRows("SELECT count(DISTINCT tag), max(tag) FROM t"))
         .containsExactly(List.of(200_000L, "9é"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zst"})
+  void readsConcatenatedStreamsOnlyIfAllAreValid(String extension) throws IOException {
+    byte[] first = compressText("{\"id\": 1}\n", extension);
+    byte[] bytes = Bytes.concat(first, compressText("{\"id\": 2}\n", extension));
+    Path path = directory.resolve("a.jsonl." + extension);
+    Table table = createTable("id int");
+    appendFile(table, Files.write(path, bytes));
+
+    bytes[first.length] = 0;
+    for (byte[] damaged : List.of(bytes, new byte[0])) {
+      assertThatThrownBy(() -> appendFile(table, Files.write(path, damaged)))
+          .hasMessageContaining("not a valid ." + extension);
+    }
+    assertThat(readTable()).containsExactly("1", "2");
+  }
+
+  private static byte[] compressText(String text, String extension) throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (OutputStream output =
+        extension.equals("gz") ? new GZIPOutputStream(buffer) : new ZstdOutputStream(buffer)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return buffer.toByteArray();
   }
 
   @Test

@@ -123,9 +123,8 @@ final class InputFileOpener {
         "no delimiter fits all lines; a quote is unbalanced or not doubled, or the lines have different numbers of fields");
     String filter = "coalesce(" + Sql.formatPositionalNames(header.size()) + ") IS NOT NULL";
     if (header.size() > 1 && header.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
-      // The header shows that a space follows each delimiter, and so is not part of a value. A
-      // quote
-      // without that space would not start a field, which a delimiter inside it would then split.
+      // The header shows that a space follows each delimiter, and so is not part of a value.
+      // A quote without that space would not start a field, so a delimiter inside would split it.
       filter +=
           " AND CASE WHEN contains(concat_ws(' ', %s), %s) THEN error(%s) ELSE true END"
               .formatted(

@@ -15,7 +15,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -25,8 +24,6 @@ import org.apache.commons.io.input.BOMInputStream;
  * decompress, but takes a truncated Zstandard stream for a complete one.
  */
 final class TextFiles {
-  private static final int BUFFER_BYTE_COUNT = 1 << 16;
-
   private TextFiles() {}
 
   /**
@@ -68,8 +65,9 @@ final class TextFiles {
 
   private static InputStream decompressStream(InputStream input, String extension)
       throws IOException {
-    return extension.equals("gz")
-        ? new GZIPInputStream(input, BUFFER_BYTE_COUNT)
-        : new ZstdInputStream(input);
+    if (input.available() == 0) {
+      throw new EOFException("The file is empty");
+    }
+    return extension.equals("gz") ? new StrictGzipInputStream(input) : new ZstdInputStream(input);
   }
 }

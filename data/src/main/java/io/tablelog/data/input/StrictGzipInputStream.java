@@ -1,0 +1,28 @@
+package io.tablelog.data.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/**
+ * Decompresses a whole file. The JDK's stream ends without an error at a damaged header of any
+ * member but the first, which would drop the rest of a concatenated file.
+ */
+final class StrictGzipInputStream extends GZIPInputStream {
+  private static final int BUFFER_BYTE_COUNT = 1 << 16;
+  private static final int TRAILER_BYTE_COUNT = 8;
+
+  StrictGzipInputStream(InputStream file) throws IOException {
+    super(file, BUFFER_BYTE_COUNT);
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    int byteCount = super.read(target, offset, length);
+    if (byteCount < 0 && (inf.getRemaining() > TRAILER_BYTE_COUNT || in.read() >= 0)) {
+      throw new ZipException("Invalid bytes follow a complete gzip member");
+    }
+    return byteCount;
+  }
+}
