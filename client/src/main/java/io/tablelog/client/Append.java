@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * <pre>{@code
  * try (Append append = table.beginAppend()) {
  *   append.addFile(writeParquetFile(append.getFileAllocator().allocatePath()));
- *   Committed committed = append.commit(BatchId.of("clicks", batchNumber));
+ *   Committed committed = append.commitBatch(BatchId.of("clicks", batchNumber));
  * }
  * }</pre>
  */

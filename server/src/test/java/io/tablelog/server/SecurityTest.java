@@ -11,12 +11,12 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.lease.LeaseOwners;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
-import io.tablelog.server.access.AccessPolicy;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.server.access.TokenFile;
 import java.io.IOException;
@@ -250,7 +250,7 @@ class SecurityTest extends ServerFixture {
 
   private static String formatGrant(String principal, String table, String right) {
     return "{\"principal\": \"%s\", \"token_sha256\": \"%s\", \"rights\": {\"%s\": \"%s\"}}"
-        .formatted(principal, AccessPolicy.hashToken(principal + "-secret"), table, right);
+        .formatted(principal, LeaseOwners.hashToken(principal + "-secret"), table, right);
   }
 
   private Catalog openAs(String principal) {

@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -117,14 +116,16 @@ final class FullSweep {
     SweepProgress.Recorder recorder = new SweepProgress.Recorder(context, start, leaseIds);
     Predicate<String> isGarbage =
         key -> snapshot.isUnderClosedLease(key) && !retained.mayContain(key);
-    return visitLeases(
-        leaseIds,
-        leaseId ->
-            context
-                .visitListing(
-                    Upload.DATA_PREFIX + leaseId + "/",
-                    objects -> deleteMatches(objects, isGarbage).thenRun(recorder::countPage))
-                .thenCompose(unused -> recorder.finishLease(leaseId)));
+    return Futures.mapConcurrently(
+            leaseIds,
+            CleanupContext.CONCURRENCY,
+            leaseId ->
+                context
+                    .visitListing(
+                        Upload.DATA_PREFIX + leaseId + "/",
+                        objects -> deleteMatches(objects, isGarbage).thenRun(recorder::countPage))
+                    .thenCompose(unused -> recorder.finishLease(leaseId)))
+        .thenAccept(unused -> {});
   }
 
   private CompletableFuture<byte[]> sweepMetadata() {
@@ -151,12 +152,6 @@ final class FullSweep {
                     .filter(snapshot::isClosed)
                     .sorted()
                     .toList());
-  }
-
-  private static CompletableFuture<Void> visitLeases(
-      List<Long> leaseIds, Function<Long, CompletableFuture<Void>> visitor) {
-    return Futures.mapConcurrently(leaseIds, CleanupContext.CONCURRENCY, visitor)
-        .thenAccept(unused -> {});
   }
 
   private CompletableFuture<Void> deleteMatches(

@@ -90,11 +90,6 @@ public final class AccessPolicy {
     }
   }
 
-  /** Returns the value of {@code token_sha256} for {@code token}. */
-  public static String hashToken(String token) {
-    return LeaseOwners.hashToken(token);
-  }
-
   public boolean requiresTokens() {
     return callersByHash != null;
   }
@@ -106,6 +101,6 @@ public final class AccessPolicy {
     }
     return token == null || token.isEmpty()
         ? Optional.empty()
-        : Optional.ofNullable(callersByHash.get(hashToken(token)));
+        : Optional.ofNullable(callersByHash.get(LeaseOwners.hashToken(token)));
   }
 }
