@@ -210,6 +210,7 @@ public final class CommitLoop {
   /** Decides queued requests, and adds those whose answers await the object to {@code decided}. */
   private void fillRound(Round round, TableState state, List<Decided> decided) {
     List<PendingCommit> deferred = new ArrayList<>();
+    LargeRequestBudget budget = new LargeRequestBudget(queue);
     try {
       while (!queue.isEmpty() && !round.isFull()) {
         PendingCommit pending = queue.element();
@@ -217,7 +218,8 @@ public final class CommitLoop {
           redirectCommit(queue.remove(), state);
           continue;
         }
-        Decision decision = round.decideCommit(pending);
+        Decision decision =
+            budget.tryCharge(pending) ? round.decideCommit(pending) : Postponed.NEEDS_NEXT_ROUND;
         queue.remove();
         if (decision instanceof Answer answer && round.isEmpty()) {
           answerWithoutWrite(pending, answer, state);

@@ -13,7 +13,7 @@ sealed interface Decision {
   enum Postponed implements Decision {
     /** It needs work outside the loop. */
     NEEDS_PREPARATION,
-    /** It can be checked only after this round's object has been created. */
+    /** It does not fit in this round's object, or can be checked only once that exists. */
     NEEDS_NEXT_ROUND
   }
 

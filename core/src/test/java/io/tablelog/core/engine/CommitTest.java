@@ -53,6 +53,30 @@ final class CommitTest {
   }
 
   @Test
+  void commitsEachDeferredLargeBatchOnce() {
+    int largeFileCount = 1000;
+    int batchCount = 60;
+    List<CommitRequest> requests = new ArrayList<>();
+    for (int batch = 0; batch < batchCount; batch++) {
+      for (int copy = 0; copy < 2; copy++) {
+        requests.add(
+            table.createAppend("large", batch, table.createFiles(0, largeFileCount)).build());
+      }
+      requests.add(table.createAppend("small", batch, table.createFiles(1, 1)).build());
+    }
+
+    List<CompletableFuture<CommitResponse>> responses =
+        requests.stream().map(table.engine::submitCommit).toList();
+
+    assertThat(responses)
+        .allMatch(response -> response.join().hasAccepted())
+        .filteredOn(response -> response.join().getAccepted().getDuplicate())
+        .hasSize(batchCount);
+    assertThat(scanFiles(table.startEngine(""), table.getVersion()))
+        .hasSize(batchCount * (largeFileCount + 1));
+  }
+
+  @Test
   void treatsLateBatchAsNewAndOldBatchAsDuplicateAfterFailover() {
     long expectedVersion = appendBatch("stream", 7, 0).getAccepted().getVersion();
     table.engine.writeCheckpoint().join();
