@@ -19,6 +19,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>storage</module>
     <module>simulator</module>
     <module>storage-s3</module>
@@ -231,6 +232,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog.testing</groupId>
+        <artifactId>tablelog-test-support</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>

@@ -34,6 +34,7 @@ class ArchitectureTest {
   /** A module may use these modules and, transitively, those that they may use. */
   private static final Map<String, List<String>> ALLOWED_DEPENDENCIES =
       Map.ofEntries(
+          entry("test-support", List.of()),
           entry("simulator", List.of()),
           entry("storage", List.of()),
           entry("storage-s3", List.of("storage")),

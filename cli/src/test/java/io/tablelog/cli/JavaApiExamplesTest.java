@@ -21,19 +21,17 @@ import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.server.ServerSettings;
 import io.tablelog.server.TableServer;
+import io.tablelog.testing.Examples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the examples of docs/java-api.md. */
 class JavaApiExamplesTest {
-  private static final Pattern EXAMPLE = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
-
   @TempDir private Path directory;
 
   @Test
@@ -42,9 +40,9 @@ class JavaApiExamplesTest {
         removeWhitespace(
             Files.readString(
                 Path.of("src/test/java", getClass().getName().replace('.', '/') + ".java")));
-    assertThat(EXAMPLE.matcher(Files.readString(Path.of("../docs/java-api.md"))).results())
+    assertThat(Examples.readBlocks("docs/java-api.md", "java"))
         .isNotEmpty()
-        .allSatisfy(example -> assertThat(source).contains(removeWhitespace(example.group(1))));
+        .allSatisfy(example -> assertThat(source).contains(removeWhitespace(example)));
   }
 
   @Test

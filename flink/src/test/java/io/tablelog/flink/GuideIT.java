@@ -2,28 +2,33 @@ package io.tablelog.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.Examples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Runs the examples of docs/flink.md on the shaded jar. */
 class GuideIT extends FlinkFixture {
+  private static final String PAGE = "docs/flink.md";
+
   private static String readExample(String language) throws IOException {
-    return Files.readString(Path.of("../docs/flink.md"))
-        .split("```" + language)[1]
-        .split("```")[0]
-        .strip();
+    return Examples.readBlocks(PAGE, language).get(0).strip();
   }
 
   @Test
+  @Timeout(1200) // The launcher may have to build the command first.
   void runsExamples() throws Exception {
-    catalog.createTable("clicks", TableDefinition.parseText("id bigint, page string", "page"));
     String warehouse = getWarehouse();
+    Examples.runScript(
+        Examples.readScript(PAGE).replace("/tmp/warehouse", warehouse),
+        Examples.REPOSITORY,
+        List.of());
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(2, createConfiguration());
     environment.enableCheckpointing(10_000);

@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import io.tablelog.testing.SecureServer;
 import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,15 +17,9 @@ class SecureServerIT extends FlinkFixture {
   @Timeout(1200) // The launcher may have to build the server first.
   void commitsAsThePrincipalOfItsToken() throws Exception {
     Table table = catalog.createTable("t", TableDefinition.parseText("id bigint, p string", "p"));
-    Process server =
-        new ProcessBuilder("../.ci/run-secure-server", directory.toString())
-            .redirectError(directory.resolve("server.log").toFile())
-            .start();
-    try {
-      String address = server.inputReader(StandardCharsets.UTF_8).readLine();
-      assertThat(address).as(Files.readString(directory.resolve("server.log"))).isNotNull();
-      insertRow(address, "connector-token");
-      assertThatThrownBy(() -> insertRow(address, "unknown-token"))
+    try (SecureServer server = SecureServer.startServer(directory)) {
+      insertRow(server, SecureServer.TOKEN);
+      assertThatThrownBy(() -> insertRow(server, "unknown-token"))
           .hasStackTraceContaining("PermissionDeniedException");
 
       assertThat(queryTable("t", "id || p")).containsExactly("1a");
@@ -34,12 +27,10 @@ class SecureServerIT extends FlinkFixture {
       assertThat(table.readHistory(version - 1, version))
           .extracting(HistoryEntry::principal)
           .containsExactly("connector");
-    } finally {
-      server.destroyForcibly().waitFor();
     }
   }
 
-  private void insertRow(String address, String token) throws Exception {
+  private void insertRow(SecureServer server, String token) throws Exception {
     TableEnvironment tables = TableEnvironment.create(createConfiguration());
     tables.getConfig().set("parallelism.default", "2");
     tables.executeSql(
@@ -47,7 +38,7 @@ class SecureServerIT extends FlinkFixture {
         CREATE TABLE t (id BIGINT, p STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s',
           'servers' = '%s', 'direct-fallback' = 'false',
           'environment.TABLELOG_TOKEN' = '%s', 'environment.TABLELOG_CA_FILE' = '%s')"""
-            .formatted(getWarehouse(), address, token, directory.resolve("chain.pem")));
+            .formatted(getWarehouse(), server.address(), token, server.certificate()));
     tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
   }
 }

@@ -1,30 +1,60 @@
 package io.tablelog.spark;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import com.google.common.base.Splitter;
+import io.tablelog.testing.Examples;
+import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.apache.spark.deploy.SparkSubmit;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 
 /** Runs the examples of docs/spark.md on the shaded jar. */
 class GuideIT extends SparkFixture {
-  private static List<String> readExamples(String language) throws IOException {
-    return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
-        .matcher(Files.readString(Path.of("../docs/spark.md")))
-        .results()
-        .map(match -> match.group(1).strip())
-        .toList();
+  private static final String PAGE = "docs/spark.md";
+
+  /**
+   * The command {@code pyspark} passes its options to {@code SparkSubmit}. This runs that class in
+   * a new JVM, which finds the connector only through {@code --jars}.
+   */
+  @Test
+  void submitsWithOptionsOfShellExample() throws Exception {
+    String sparkClassPath =
+        Splitter.on(File.pathSeparator)
+            .splitToStream(System.getProperty("java.class.path"))
+            .filter(entry -> !entry.endsWith("tablelog-spark.jar"))
+            .collect(joining(File.pathSeparator));
+    List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-cp", sparkClassPath, SparkSubmit.class.getName()));
+    String script =
+        """
+        pyspark() {
+          "${arguments[@]}" "$@" --master 'local[1]' --conf spark.ui.enabled=false \\
+            --conf spark.driver.host=127.0.0.1 --conf spark.driver.bindAddress=127.0.0.1 \\
+            --conf spark.sql.warehouse.dir=spark/target/spark-warehouse \\
+            --class io.tablelog.spark.SqlApplication spark-internal \\
+            'CREATE TABLE lake.default.t AS SELECT id FROM range(100)' \\
+            'SELECT sum(id) AS total FROM lake.default.t'
+        }
+        """
+            + Examples.readScript(PAGE).replace("/tmp/", directory + "/");
+
+    assertThat(Examples.runScript(script, Examples.REPOSITORY, command)).contains("| 4950|");
+    assertThat(catalog.loadTable("t").getSnapshot().getRowCount()).isEqualTo(100);
   }
 
   @Test
   void runsExamples() throws Exception {
     runSql("RESET spark.sql.defaultCatalog");
-    for (String example : readExamples("sql")) {
-      for (String statement : example.split(";")) {
+    for (String example : Examples.readBlocks(PAGE, "sql")) {
+      for (String statement : example.strip().split(";")) {
         spark.sql(statement).collectAsList();
       }
     }
@@ -40,6 +70,6 @@ class GuideIT extends SparkFixture {
 
     assertThat(queryRows("SELECT user_id, tag FROM tags_copy")).containsExactly("2,loyal", "3,new");
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
-        .containsIgnoringWhitespaces(readExamples("java").toArray(String[]::new));
+        .containsIgnoringWhitespaces(Examples.readBlocks(PAGE, "java").toArray(String[]::new));
   }
 }

@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.HistoryEntry;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import io.tablelog.testing.SecureServer;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -13,14 +12,8 @@ import org.junit.jupiter.api.Test;
 class SecureServerIT extends SparkFixture {
   @Test
   void commitsAsThePrincipalOfItsToken() throws Exception {
-    Process server =
-        new ProcessBuilder("../.ci/run-secure-server", directory.toString())
-            .redirectError(directory.resolve("server.log").toFile())
-            .start();
-    try {
-      String address = server.inputReader(StandardCharsets.UTF_8).readLine();
-      assertThat(address).as(Files.readString(directory.resolve("server.log"))).isNotNull();
-      addCatalog("secure", address, Map.of());
+    try (SecureServer server = SecureServer.startServer(directory)) {
+      addCatalog("secure", server, Map.of());
       runSql(
           "CREATE TABLE secure.default.t AS SELECT id FROM range(3)",
           "UPDATE secure.default.t SET id = 10 WHERE id = 1");
@@ -29,26 +22,24 @@ class SecureServerIT extends SparkFixture {
           .extracting(HistoryEntry::principal)
           .containsOnly("connector");
 
-      addCatalog("unknown", address, Map.of("token", "unknown-token"));
+      addCatalog("unknown", server, Map.of("token", "unknown-token"));
       assertThatThrownBy(() -> queryRows("SELECT * FROM unknown.default.t"))
           .hasStackTraceContaining("PermissionDeniedException");
-    } finally {
-      server.destroyForcibly().waitFor();
     }
   }
 
-  private void addCatalog(String name, String address, Map<String, String> overrides) {
+  private void addCatalog(String name, SecureServer server, Map<String, String> overrides) {
     String prefix = "spark.sql.catalog." + name;
     spark.conf().set(prefix, TablelogCatalog.class.getName());
     Map.of(
             "warehouse",
             directory.resolve("warehouse").toString(),
             "servers",
-            address,
+            server.address(),
             "token",
-            "connector-token",
+            SecureServer.TOKEN,
             "trusted-certificates",
-            directory.resolve("chain.pem").toString(),
+            server.certificate().toString(),
             "direct-fallback",
             "false")
         .forEach(
