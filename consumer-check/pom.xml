@@ -8,7 +8,7 @@
   <groupId>io.tablelog</groupId>
   <artifactId>tablelog-consumer-check</artifactId>
   <version>0.1.0-SNAPSHOT</version>
-  <description>A project that depends only on the client.</description>
+  <description>A project that depends on the client, as a user's does.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -23,6 +23,12 @@
       <groupId>io.tablelog</groupId>
       <artifactId>tablelog-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <!-- A project that also uses gRPC gets this build, whose Supplier does not extend the JDK's. -->
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+      <version>33.6.0-android</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
@@ -26,6 +25,7 @@ import io.tablelog.core.message.ConflictResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.routing.ServerConnection;
+import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.service.ServiceException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -73,7 +73,7 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
     this.warehouse = warehouse.getBytes(StandardCharsets.UTF_8);
     ChannelCredentials credentials = createCredentials(endpoint.getHost(), security);
     Supplier<Supplier<ManagedChannel>> lazyChannels =
-        () -> Suppliers.memoize(() -> openChannel(endpoint, credentials, executor));
+        () -> LazyValues.memoizeResult(() -> openChannel(endpoint, credentials, executor));
     this.commitChannel = lazyChannels.get();
     this.readChannels = Stream.generate(lazyChannels).limit(READ_CHANNEL_COUNT).toList();
   }

@@ -2,9 +2,9 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,7 +25,7 @@ final class StoreClock {
   private final CleanupContext context;
   private final long headSequence;
   private final Supplier<CompletableFuture<Instant>> confirmedTime =
-      Suppliers.memoize(this::confirmTime);
+      LazyValues.memoizeResult(this::confirmTime);
 
   StoreClock(CleanupContext context, long headSequence) {
     this.context = context;

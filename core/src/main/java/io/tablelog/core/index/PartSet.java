@@ -1,7 +1,7 @@
 package io.tablelog.core.index;
 
-import com.google.common.base.Suppliers;
 import io.tablelog.core.format.FileIndexManifest;
+import io.tablelog.core.runtime.LazyValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +17,7 @@ final class PartSet {
 
   PartSet(List<StoredPart> parts) {
     this.parts = List.copyOf(parts);
-    runs = Suppliers.memoize(() -> splitIntoRuns(parts));
+    runs = LazyValues.memoizeResult(() -> splitIntoRuns(parts));
   }
 
   static PartSet fromManifest(FileIndexManifest manifest) {

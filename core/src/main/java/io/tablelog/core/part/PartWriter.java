@@ -1,8 +1,8 @@
 package io.tablelog.core.part;
 
-import com.google.common.base.Suppliers;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.runtime.LazyValues;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -20,7 +20,7 @@ public final class PartWriter {
    * the consumed ranges of its lease, which each later commit under that lease copies.
    */
   public PartWriter(PartStore store, Supplier<Upload> allocateUpload) {
-    this(Suppliers.memoize(() -> allocateUpload.get().createMetadataKey("")), store);
+    this(LazyValues.memoizeResult(() -> allocateUpload.get().createMetadataKey("")), store);
   }
 
   private PartWriter(Supplier<String> keyPrefix, PartStore store) {
