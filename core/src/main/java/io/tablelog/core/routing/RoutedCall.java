@@ -57,7 +57,6 @@ final class RoutedCall<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final List<ServerMonitor> pendingServers = new ArrayList<>(2);
   private final List<ServerMonitor> failedServers = new ArrayList<>(0);
-  private Scheduler.@Nullable Cancellable stallTimer;
   private int redirectCount;
   private boolean triedSecondLiveServer;
   private boolean sentDirectly;
@@ -83,21 +82,10 @@ final class RoutedCall<R> {
 
   CompletableFuture<R> startCall(Duration stallTimeout) {
     order.forEach(ServerMonitor::probeIfSuspected);
-    scheduleStallCheck(stallTimeout);
+    StallTimer stallTimer = new StallTimer(scheduler, this::checkStall);
+    stallTimer.startTimer(stallTimeout);
     failOver();
-    return result.whenComplete((response, failure) -> cancelStallCheck());
-  }
-
-  private synchronized void scheduleStallCheck(Duration timeout) {
-    if (!result.isDone()) {
-      stallTimer = scheduler.scheduleTask(timeout, () -> checkStall(timeout));
-    }
-  }
-
-  private synchronized void cancelStallCheck() {
-    if (stallTimer != null) {
-      stallTimer.cancelTask();
-    }
+    return result.whenComplete((response, failure) -> stallTimer.stopTimer());
   }
 
   /** A server that completes other requests is only busy, and a second one would not help. */
@@ -107,7 +95,6 @@ final class RoutedCall<R> {
       progressing =
           pendingServers.stream().anyMatch(server -> operation.isProgressing(server, timeout));
     }
-    scheduleStallCheck(timeout.multipliedBy(2));
     if (!progressing && hasLiveAttempt()) {
       trySecondLiveServer();
     }
