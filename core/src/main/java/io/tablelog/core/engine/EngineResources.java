@@ -12,7 +12,8 @@ record EngineResources(
     PartCache partCache,
     LogCache logCache,
     StoreProbe storeProbe,
-    PlanQueue planQueue) {
+    PlanQueue planQueue,
+    PlanQueue longScanQueue) {
 
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
@@ -26,6 +27,7 @@ record EngineResources(
         new PartCache(settings.cacheByteCount() - logByteCount, partByteCount),
         new LogCache(logByteCount),
         new StoreProbe(),
-        new PlanQueue(scheduler));
+        PlanQueue.createForReads(scheduler),
+        PlanQueue.createForLongScans(scheduler));
   }
 }

@@ -9,12 +9,16 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plans that wait for a processor. They run on the scheduler in short batches, at most one per
- * thread, so a commit's task waits for one batch and not for the backlog. Thread-safe.
+ * The plans that wait for a processor. They pass to an executor in a few short batches at a time,
+ * so its other tasks, such as a commit's or a checkpoint's, do not wait for the backlog.
+ * Thread-safe.
  */
 final class PlanQueue implements Executor {
   /** About 100 ms of one-partition plans. */
   static final int CAPACITY_PER_THREAD = 1024;
+
+  /** Under a second of key lookups in 5 million files. */
+  static final int LONG_SCAN_CAPACITY_PER_THREAD = 128;
 
   static final Duration MAX_UNCONGESTED_WAIT = Duration.ofMillis(50);
 
@@ -32,22 +36,40 @@ final class PlanQueue implements Executor {
   private final ThreadLocal<long[]> inlineDeadlineNanos;
 
   private final Scheduler scheduler;
+  private final Executor executor;
+  private final int batchSize;
+  private final int capacity;
   private final Queue<QueuedTask> tasks = new ArrayDeque<>();
   private int workerCount;
   private volatile boolean congested;
 
-  PlanQueue(Scheduler scheduler) {
+  private PlanQueue(Scheduler scheduler, Executor executor, int batchSize, int capacityPerThread) {
     this.scheduler = scheduler;
+    this.executor = executor;
+    this.batchSize = batchSize;
+    this.capacity = capacityPerThread * scheduler.getThreadCount();
     inlineDeadlineNanos = ThreadLocal.withInitial(() -> new long[] {scheduler.getNanoTime()});
   }
 
+  /** Returns the queue that every read passes. */
+  static PlanQueue createForReads(Scheduler scheduler) {
+    return new PlanQueue(scheduler, scheduler, BATCH_SIZE, CAPACITY_PER_THREAD);
+  }
+
   /**
-   * Throws OVERLOADED if the queue is full. Call it when a plan arrives: one that has waited for
-   * the head is never refused, because its retry would wait again.
+   * Returns the queue for the first step of each long scan. Later steps go directly to the
+   * background executor, so started scans pass the backlog, and one that waits for storage delays
+   * no other.
    */
+  static PlanQueue createForLongScans(Scheduler scheduler) {
+    return new PlanQueue(
+        scheduler, scheduler.getBackgroundExecutor(), 1, LONG_SCAN_CAPACITY_PER_THREAD);
+  }
+
+  /** Throws OVERLOADED if the queue is full. */
   void checkCapacity() {
     int taskCount = countTasks();
-    if (taskCount >= CAPACITY_PER_THREAD * scheduler.getThreadCount()) {
+    if (taskCount >= capacity) {
       throw new ServiceException(
           ServiceException.Code.OVERLOADED, taskCount + " plans are waiting for a processor");
     }
@@ -69,7 +91,7 @@ final class PlanQueue implements Executor {
       }
       workerCount++;
     }
-    scheduler.execute(this::runBatch);
+    executor.execute(this::runBatch);
   }
 
   /**
@@ -95,14 +117,14 @@ final class PlanQueue implements Executor {
   }
 
   private void runBatch() {
-    for (int index = 0; index < BATCH_SIZE; index++) {
+    for (int index = 0; index < batchSize; index++) {
       Runnable task = takeTaskOrStop();
       if (task == null) {
         return;
       }
       task.run();
     }
-    scheduler.execute(this::runBatch);
+    executor.execute(this::runBatch);
   }
 
   private synchronized @Nullable Runnable takeTaskOrStop() {

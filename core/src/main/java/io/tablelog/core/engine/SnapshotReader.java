@@ -34,6 +34,7 @@ final class SnapshotReader {
   private final VersionResolver versions;
   private final LogReader log;
   private final PlanQueue planQueue;
+  private final PlanQueue longScanQueue;
   private volatile boolean hasPlanned;
 
   SnapshotReader(
@@ -41,18 +42,21 @@ final class SnapshotReader {
       HeadProbe probe,
       VersionResolver versions,
       LogReader log,
-      PlanQueue planQueue) {
+      PlanQueue planQueue,
+      PlanQueue longScanQueue) {
     this.follower = follower;
     this.probe = probe;
     this.versions = versions;
     this.log = log;
     this.planQueue = planQueue;
+    this.longScanQueue = longScanQueue;
   }
 
   CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
     if (!request.getResumeToken().isEmpty() && !request.hasVersion()) {
       throw new IllegalArgumentException("resumeToken requires the version of the first page");
     }
+    // A read is refused before it waits for the head, because its retry would wait again.
     planQueue.checkCapacity();
     Optional<BoundPredicate> predicate =
         request.hasPredicate()
@@ -143,7 +147,7 @@ final class SnapshotReader {
             page -> follower.runWithRecovery(state -> addHeadFields(request, state, page)));
   }
 
-  private static CompletableFuture<ReadResponse.Builder> readPage(
+  private CompletableFuture<ReadResponse.Builder> readPage(
       ReadRequest request, Optional<BoundPredicate> predicate, TableVersion version) {
     TableHeader header = version.header();
     ReadResponse.Builder response =
@@ -164,17 +168,33 @@ final class SnapshotReader {
         ? completedFuture(response)
         : version
             .files()
-            .scanFiles(predicate.get(), request.getResumeToken(), PAGE_BYTE_COUNT)
+            .scanFiles(
+                predicate.get(),
+                request.getResumeToken(),
+                PAGE_BYTE_COUNT,
+                firstStep -> queueLongScan(firstStep, response))
             .thenApply(
                 page ->
                     response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
+  }
+
+  /**
+   * Only long scans report this queue's congestion, so clients with narrow plans keep their rate.
+   */
+  private void queueLongScan(Runnable firstStep, ReadResponse.Builder response) {
+    longScanQueue.checkCapacity();
+    longScanQueue.execute(
+        () -> {
+          response.setCongested(longScanQueue.isCongested());
+          firstStep.run();
+        });
   }
 
   private CompletableFuture<ReadResponse> addHeadFields(
       ReadRequest request, TableState state, ReadResponse.Builder response) {
     response
         .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
-        .setCongested(planQueue.isCongested())
+        .setCongested(response.getCongested() || planQueue.isCongested())
         .setLogSequence(state.getSequence())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
     if (request.getIncludesLeases()) {

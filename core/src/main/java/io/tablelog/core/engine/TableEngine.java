@@ -85,7 +85,9 @@ public final class TableEngine implements TableService {
     probe = new HeadProbe(follower, scheduler);
     versions = new VersionResolver(follower, probe, log, loader);
     history = new HistoryChecker(follower, probe, versions, log, parts);
-    reader = new SnapshotReader(follower, probe, versions, log, resources.planQueue());
+    reader =
+        new SnapshotReader(
+            follower, probe, versions, log, resources.planQueue(), resources.longScanQueue());
     checkpointer = new Checkpointer(follower, log, loader, parts, settings, this::commitRecord);
     commitLoop =
         new CommitLoop(

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * The live files at one version: a checkpoint's parts, which load lazily through the {@link
@@ -90,10 +91,23 @@ public final class FileIndex {
    */
   public CompletableFuture<FilePage> scanFiles(
       BoundPredicate predicate, ByteString resumeToken, int maxByteCount) {
+    return scanFiles(
+        predicate, resumeToken, maxByteCount, store.getScheduler().getBackgroundExecutor());
+  }
+
+  /**
+   * Like the other form, but a scan of many parts starts on {@code longScanExecutor}, and fails
+   * with any exception that it throws.
+   */
+  public CompletableFuture<FilePage> scanFiles(
+      BoundPredicate predicate,
+      ByteString resumeToken,
+      int maxByteCount,
+      Executor longScanExecutor) {
     return Futures.callOperation(
         () ->
             new PageScan(sources, store, predicate, resumeToken.toByteArray(), maxByteCount)
-                .readPage());
+                .readPage(longScanExecutor));
   }
 
   /** Returns those of {@code files} that equal no live file, sorted and distinct. */

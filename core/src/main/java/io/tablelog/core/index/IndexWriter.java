@@ -58,7 +58,7 @@ final class IndexWriter {
   private CompletableFuture<Boolean> rewriteNextPage(int tier) {
     int pageByteCount = (int) (Sources.computeWorkingByteCount(store) / 4);
     return new PageScan(sources, store, BoundPredicate.ALWAYS_TRUE, rewritePosition, pageByteCount)
-        .readPage()
+        .readPage(store.getScheduler().getBackgroundExecutor())
         .thenCompose(page -> Work.runInBackground(store, () -> writePage(page, tier)));
   }
 

@@ -11,6 +11,7 @@ import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Produces one page of a scan. It advances through the key space in windows that double in size
@@ -63,20 +64,18 @@ final class PageScan {
         new FileSelector(predicate, sources.partitionFieldIds(), mayIndexBounds, store, priority);
   }
 
-  CompletableFuture<FilePage> readPage() {
-    boolean isLong = priority == LoadPriority.BULK;
-    return Work.runTask(
-            store,
-            isLong,
-            () -> {
-              pendingParts.removeIf(part -> !part.mayMatch(predicate));
-              pendingParts.sort(StoredPart.START_ORDER);
-              return readWindows(isLong);
-            })
-        .thenApply(unused -> buildPage());
+  CompletableFuture<FilePage> readPage(Executor longScanExecutor) {
+    CompletableFuture<Void> windows =
+        priority == LoadPriority.BULK
+            ? CompletableFuture.completedFuture(true)
+                .thenComposeAsync(this::readWindows, longScanExecutor)
+            : readWindows(false);
+    return windows.thenApply(unused -> buildPage());
   }
 
   private CompletableFuture<Void> readWindows(boolean isLong) {
+    pendingParts.removeIf(part -> !part.mayMatch(predicate));
+    pendingParts.sort(StoredPart.START_ORDER);
     return readWindow()
         .thenCompose(
             continues ->
