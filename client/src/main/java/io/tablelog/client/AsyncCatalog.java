@@ -3,7 +3,6 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -17,7 +16,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
-import io.tablelog.core.routing.ReadWindow;
+import io.tablelog.core.routing.ReadWindows;
 import io.tablelog.core.routing.RetryingTableService;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
@@ -28,9 +27,7 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -43,7 +40,7 @@ public final class AsyncCatalog {
   private static final long PART_CACHE_BYTE_COUNT = 32 << 20;
   private static final int LIST_CONCURRENCY = 32;
 
-  /** A waiting read holds about 1 KiB, so one table's take at most an eighth of the heap. */
+  /** A waiting read holds about 1 KiB, so a catalog's take at most an eighth of the heap. */
   private static final int MAX_WAITING_READ_COUNT =
       Ints.saturatedCast(Runtime.getRuntime().maxMemory() / (8 << 10));
 
@@ -53,7 +50,7 @@ public final class AsyncCatalog {
   private final ClientSettings settings;
   private final LeaseManager leases;
   private final PartCache partCache;
-  private final Map<String, ReadWindow> readWindows = new MapMaker().weakValues().makeMap();
+  private final ReadWindows readWindows;
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
   public AsyncCatalog(
@@ -82,6 +79,8 @@ public final class AsyncCatalog {
     this.warehouse = new HedgingObjectStore(warehouse, scheduler);
     this.services = services;
     this.settings = settings;
+    this.readWindows =
+        new ReadWindows(scheduler, settings.requestTimeout(), MAX_WAITING_READ_COUNT);
     this.leases = new LeaseManager(settings.owner());
   }
 
@@ -250,11 +249,11 @@ public final class AsyncCatalog {
   }
 
   private TableService createService(String name, Scheduler handleScheduler) {
-    Duration timeout = settings.requestTimeout();
+    TableService service = services.get();
     return new HandleService(
-        new RetryingTableService(services.get(), handleScheduler, timeout, this::describeDelay),
-        readWindows.computeIfAbsent(
-            name, table -> new ReadWindow(table, scheduler, timeout, MAX_WAITING_READ_COUNT)));
+        new RetryingTableService(
+            service, handleScheduler, settings.requestTimeout(), this::describeDelay),
+        readWindows.getWindow(name, service));
   }
 
   private String describeDelay() {

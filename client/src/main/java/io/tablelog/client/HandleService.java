@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The service of one table handle: requests are retried, and reads pass the table's window. */
+/** The service of one table handle: requests are retried, and reads pass a window. */
 record HandleService(RetryingTableService retrying, ReadWindow window) implements TableService {
   @Override
   public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {

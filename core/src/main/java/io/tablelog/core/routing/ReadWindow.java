@@ -11,13 +11,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the reads of one table that a catalog has in progress, retries included. Further reads
- * wait here, where they cost the servers nothing and hold no response. The limit shrinks while
- * servers report congestion or overload, and while responses are large. Thread-safe.
+ * Limits the reads of one table that a catalog has in progress on one server, retries included.
+ * Further reads wait here, where they cost the servers nothing and hold no response. The limit
+ * shrinks while servers report congestion or overload, and while responses are large. Thread-safe.
  */
 public final class ReadWindow {
   /** Enough for 20,000 linearizable plans a second. */
@@ -49,7 +50,10 @@ public final class ReadWindow {
   private final String table;
   private final Scheduler scheduler;
   private final Duration timeout;
-  private final int maxWaitingCount;
+
+  /** How many more reads may wait in all windows of the catalog. */
+  private final AtomicInteger waitingCapacity;
+
   private final Deque<WaitingRead> waiting = new ArrayDeque<>();
   private final Deque<WaitingRead> continuations = new ArrayDeque<>();
   private double size = MAX_SIZE;
@@ -58,11 +62,11 @@ public final class ReadWindow {
   private int runningCount;
   private Scheduler.@Nullable Cancellable expiryTimer;
 
-  public ReadWindow(String table, Scheduler scheduler, Duration timeout, int maxWaitingCount) {
+  ReadWindow(String table, Scheduler scheduler, Duration timeout, AtomicInteger waitingCapacity) {
     this.table = table;
     this.scheduler = scheduler;
     this.timeout = timeout;
-    this.maxWaitingCount = maxWaitingCount;
+    this.waitingCapacity = waitingCapacity;
   }
 
   /**
@@ -91,14 +95,18 @@ public final class ReadWindow {
         runningCount++;
       } else {
         queue.addLast(read);
-        evicted = queue.size() > maxWaitingCount ? queue.removeFirst() : null;
+        // A short queue is kept, so that the backlog of another window fails no ordinary burst.
+        if (waitingCapacity.decrementAndGet() < 0 && queue.size() > MAX_SIZE) {
+          evicted = queue.removeFirst();
+          waitingCapacity.incrementAndGet();
+        }
         scheduleExpiry();
       }
     }
     if (startsNow) {
       startRead(read, timeout);
     } else if (evicted != null) {
-      failRead(evicted, "more than " + maxWaitingCount + " reads are waiting in this client");
+      failRead(evicted, "more reads are waiting than this client's heap allows");
     }
     return read.result();
   }
@@ -150,6 +158,7 @@ public final class ReadWindow {
     runningCount--;
     while (hasWaitingReads() && hasCapacity()) {
       runningCount++;
+      waitingCapacity.incrementAndGet();
       WaitingRead next = removeNextRead();
       // Reads that complete at once would otherwise recurse through the whole backlog.
       scheduler.execute(() -> startRead(next, timeout.minus(measureWait(next))));
@@ -188,6 +197,7 @@ public final class ReadWindow {
           expired.add(queue.removeFirst());
         }
       }
+      waitingCapacity.addAndGet(expired.size());
       expiryTimer = null;
       scheduleExpiry();
     }

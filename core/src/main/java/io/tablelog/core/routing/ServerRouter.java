@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class ServerRouter {
   private final Scheduler scheduler;
   private final Map<String, ServerMonitor> members = new TreeMap<>();
   private final @Nullable Supplier<TableService> directService;
-  private final int readServerCount;
+  private final List<TableService> servicesByReadRank;
   private final AtomicLong nextReadRank;
   private final LoadingCache<String, TableRoute> routes =
       CacheBuilder.newBuilder()
@@ -62,7 +63,10 @@ public final class ServerRouter {
     checkArgument(!connections.isEmpty(), "connections must not be empty");
     this.scheduler = scheduler;
     this.directService = directService;
-    this.readServerCount = Math.min(settings.readServerCount(), connections.size());
+    this.servicesByReadRank =
+        IntStream.range(0, Math.min(settings.readServerCount(), connections.size()))
+            .<TableService>mapToObj(RoutedService::new)
+            .toList();
     this.nextReadRank = new AtomicLong(scheduler.nextRandomLong());
     connections.forEach(
         (address, connection) ->
@@ -73,10 +77,12 @@ public final class ServerRouter {
 
   /**
    * Returns a service for one table handle. Its reads stay on one server: another could be behind
-   * the version that the handle has seen, and would have to read storage first.
+   * the version that the handle has seen, and would have to read storage first. Handles that read
+   * from the same server get the same service.
    */
   public TableService createService() {
-    return new RoutedService(Math.floorMod(nextReadRank.getAndIncrement(), readServerCount));
+    return servicesByReadRank.get(
+        Math.floorMod(nextReadRank.getAndIncrement(), servicesByReadRank.size()));
   }
 
   private TableRoute createRoute(String table) {

@@ -26,7 +26,9 @@ class ReadWindowTest {
       String name, Duration timeout, CompletableFuture<ReadResponse> response) {}
 
   private final ManualScheduler scheduler = new ManualScheduler();
-  private final ReadWindow window = new ReadWindow("events", scheduler, TIMEOUT, MAX_WAITING_COUNT);
+  private final ReadWindows windows = new ReadWindows(scheduler, TIMEOUT, MAX_WAITING_COUNT);
+  private final FakeServer server = new FakeServer(scheduler, 0);
+  private final ReadWindow window = windows.getWindow("events", server);
   private final Deque<SentRead> sentReads = new ArrayDeque<>();
   private int startedPlanCount;
   private int finishedPlanCount;
@@ -66,7 +68,7 @@ class ReadWindowTest {
     submitReads("running", ReadWindow.MAX_SIZE);
     List<CompletableFuture<ReadResponse>> reads = submitReads("waiting", MAX_WAITING_COUNT + 1);
     assertThatThrownBy(() -> reads.get(0).getNow(RESPONSE))
-        .hasMessageContaining("more than 100000 reads are waiting");
+        .hasMessageContaining("more reads are waiting than");
     assertThat(reads.get(1)).isNotDone();
   }
 
@@ -170,6 +172,36 @@ class ReadWindowTest {
     assertThat(sentReads).hasSize(ReadWindow.MAX_RESPONSE_BYTE_COUNT / pageByteCount + 1);
   }
 
+  @Test
+  void keepsTheCongestionOfOneServerFromTheOthers() {
+    for (int index = 0; index < 2 * ReadWindow.MAX_SIZE; index++) {
+      window.recordAttempt(ReadResponse.newBuilder().setCongested(true).build(), null);
+    }
+    submitReads(windows.getWindow("events", server), "congested", ReadWindow.MAX_SIZE);
+    assertThat(sentReads).hasSize(1);
+    submitReads(createOtherServerWindow(), "other", ReadWindow.MAX_SIZE);
+    assertThat(sentReads).hasSize(1 + ReadWindow.MAX_SIZE);
+  }
+
+  @Test
+  void sharesTheLimitOfWaitingReadsAmongWindowsUntilTheBacklogEnds() {
+    submitReads("backlog", ReadWindow.MAX_SIZE + MAX_WAITING_COUNT);
+    ReadWindow other = createOtherServerWindow();
+    assertThat(submitReads(other, "other", 2 * ReadWindow.MAX_SIZE + 5))
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(5);
+
+    for (int index = 0; index < MAX_WAITING_COUNT / 2; index++) {
+      answerOldestRead();
+    }
+    scheduler.runFor(TIMEOUT);
+    assertThat(submitReads(other, "later", MAX_WAITING_COUNT)).noneMatch(CompletableFuture::isDone);
+  }
+
+  private ReadWindow createOtherServerWindow() {
+    return windows.getWindow("events", new FakeServer(scheduler, 1));
+  }
+
   private void startPlan(int continuationCount) {
     startedPlanCount++;
     CompletableFuture<ReadResponse> page = completedFuture(RESPONSE);
@@ -187,9 +219,14 @@ class ReadWindowTest {
   }
 
   private List<CompletableFuture<ReadResponse>> submitReads(String name, int readCount) {
+    return submitReads(window, name, readCount);
+  }
+
+  private List<CompletableFuture<ReadResponse>> submitReads(
+      ReadWindow target, String name, int readCount) {
     List<CompletableFuture<ReadResponse>> results = new ArrayList<>();
     for (int index = 0; index < readCount; index++) {
-      results.add(window.submitRead(createSender(name)));
+      results.add(target.submitRead(createSender(name)));
     }
     return results;
   }

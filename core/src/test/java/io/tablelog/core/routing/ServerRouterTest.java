@@ -64,6 +64,12 @@ class ServerRouterTest {
   }
 
   @Test
+  void returnsOneServiceForEachReadServer() {
+    assertThat(Stream.generate(router::createService).limit(10).distinct())
+        .hasSize(RoutingSettings.DEFAULT.readServerCount());
+  }
+
+  @Test
   void failsOverAtOnceAfterAConnectionError() {
     servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
     assertThat(commitWithin(65)).isEqualTo(1);
