@@ -89,7 +89,7 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<AsyncTable> createTable(String name, TableDefinition definition) {
-    TableService service = createService(name, scheduler);
+    HandleService service = createService(name, scheduler);
     return readHead(service, name)
         .thenCompose(
             head -> {
@@ -99,6 +99,7 @@ public final class AsyncCatalog {
               TableSession creator =
                   createSession(
                       new LeaseTarget(scheduler, service, name, head.getIncarnation()),
+                      service,
                       0,
                       0,
                       definition);
@@ -116,6 +117,7 @@ public final class AsyncCatalog {
                           createHandle(
                               createSession(
                                   new LeaseTarget(scheduler, service, name, version),
+                                  service,
                                   version,
                                   version,
                                   definition)));
@@ -128,7 +130,7 @@ public final class AsyncCatalog {
 
   /** Loads a handle whose renewals and retries are timed by {@code handleScheduler}. */
   public CompletableFuture<AsyncTable> loadTable(String name, Scheduler handleScheduler) {
-    TableService service = createService(name, handleScheduler);
+    HandleService service = createService(name, handleScheduler);
     return readHead(service, name)
         .thenApply(
             head -> {
@@ -138,6 +140,7 @@ public final class AsyncCatalog {
               return createHandle(
                   createSession(
                       new LeaseTarget(handleScheduler, service, name, head.getIncarnation()),
+                      service,
                       head.getVersion(),
                       head.getDefinitionVersion(),
                       TableDefinition.fromProto(head.getDefinition())));
@@ -248,7 +251,7 @@ public final class AsyncCatalog {
         "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
   }
 
-  private TableService createService(String name, Scheduler handleScheduler) {
+  private HandleService createService(String name, Scheduler handleScheduler) {
     TableService service = services.get();
     return new HandleService(
         new RetryingTableService(
@@ -267,11 +270,15 @@ public final class AsyncCatalog {
   }
 
   private TableSession createSession(
-      LeaseTarget target, long version, long definitionVersion, TableDefinition definition) {
+      LeaseTarget target,
+      HandleService service,
+      long version,
+      long definitionVersion,
+      TableDefinition definition) {
     PartStore parts =
         new PartStore(
             new PrefixedObjectStore(warehouse, target.table()), partCache, target.scheduler());
-    return new TableSession(target, parts, version, definitionVersion, definition);
+    return new TableSession(target, service, parts, version, definitionVersion, definition);
   }
 
   private AsyncTable createHandle(TableSession session) {

@@ -28,15 +28,21 @@ record HandleService(RetryingTableService retrying, ReadWindow window) implement
 
   @Override
   public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-    Function<Duration, CompletableFuture<ReadResponse>> send =
-        remainingTimeout -> retrying.readSnapshot(request, remainingTimeout, window::recordAttempt);
-    return request.getResumeToken().isEmpty()
-        ? window.submitRead(send)
-        : window.submitContinuation(send);
+    return window.submitRead(createSender(request));
+  }
+
+  /** Sends a later page or a repetition of a started read, ahead of the waiting new reads. */
+  CompletableFuture<ReadResponse> continueRead(ReadRequest request) {
+    return window.submitContinuation(createSender(request));
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
     return retrying.readChanges(request);
+  }
+
+  private Function<Duration, CompletableFuture<ReadResponse>> createSender(ReadRequest request) {
+    return remainingTimeout ->
+        retrying.readSnapshot(request, remainingTimeout, window::recordAttempt);
   }
 }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * What one table handle has seen: its incarnation, highest version and newest definition. All of
@@ -37,22 +38,30 @@ final class TableSession {
   /** As a staleness bound, accepts any version from the request's minimum on. */
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
 
+  /** From this repetition of a head read on, the handle's new head reads wait for it. */
+  private static final int PRIORITY_REPETITION_NUMBER = 3;
+
   private record KnownDefinition(long version, TableDefinition definition) {}
 
   private record Described(ReadResponse response, TableDefinition definition) {}
 
   private final LeaseTarget target;
+  private final HandleService service;
+  private final HeadReadGate headReads;
   private final PartStore parts;
   private final AtomicLong highestVersion;
   private final AtomicReference<KnownDefinition> known;
 
   TableSession(
       LeaseTarget target,
+      HandleService service,
       PartStore parts,
       long version,
       long definitionVersion,
       TableDefinition definition) {
     this.target = target;
+    this.service = service;
+    this.headReads = new HeadReadGate(target.scheduler());
     this.parts = parts;
     this.highestVersion = new AtomicLong(version);
     this.known = new AtomicReference<>(new KnownDefinition(definitionVersion, definition));
@@ -71,7 +80,7 @@ final class TableSession {
   }
 
   TableService getService() {
-    return target.service();
+    return service;
   }
 
   LeaseTarget getLeaseTarget() {
@@ -183,7 +192,32 @@ final class TableSession {
   }
 
   private CompletableFuture<Described> readWithDefinition(ReadRequest.Builder builder) {
-    boolean selectsHead = !builder.hasVersion() && !builder.hasTimestampMs();
+    return isHeadRead(builder)
+        ? headReads.startRead(() -> sendAttempt(builder, 0))
+        : sendAttempt(builder, 0);
+  }
+
+  private static boolean isHeadRead(ReadRequest.Builder request) {
+    return !request.hasVersion() && !request.hasTimestampMs();
+  }
+
+  /**
+   * Repeats a head read after a concurrent call has delivered a newer version. Any later version is
+   * fresher than the discarded answer, so the head need not be confirmed again.
+   */
+  private CompletableFuture<Described> repeatRead(ReadRequest request, int repetitionNumber) {
+    Supplier<CompletableFuture<Described>> read =
+        () ->
+            sendAttempt(
+                request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS), repetitionNumber);
+    return repetitionNumber == PRIORITY_REPETITION_NUMBER
+        ? headReads.startPriorityRead(read)
+        : read.get();
+  }
+
+  private CompletableFuture<Described> sendAttempt(
+      ReadRequest.Builder builder, int repetitionNumber) {
+    boolean selectsHead = isHeadRead(builder);
     KnownDefinition sent = getKnownDefinition();
     ReadRequest request =
         builder
@@ -191,7 +225,9 @@ final class TableSession {
             .setKnownDefinitionVersion(sent.version())
             .setMinimumVersion(Math.max(builder.getMinimumVersion(), highestVersion.get()))
             .build();
-    return Failures.callTranslated(() -> getService().readSnapshot(request))
+    boolean isStarted = repetitionNumber > 0 || !request.getResumeToken().isEmpty();
+    return Failures.callTranslated(
+            () -> isStarted ? service.continueRead(request) : service.readSnapshot(request))
         .thenCompose(
             response -> {
               long version = response.getVersion();
@@ -204,10 +240,7 @@ final class TableSession {
                     request.getMinimumVersion());
               }
               if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
-                // A concurrent call delivered a newer version first. Any later one is fresher than
-                // this response, so the head need not be confirmed again.
-                return readWithDefinition(
-                    request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS));
+                return repeatRead(request, repetitionNumber + 1);
               }
               checkIncarnation(response);
               if (response.getDefinitionVersion() == sent.version()) {

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.Test;
 
 /** Loses and delays responses between a handle and the real engine. */
 class UnreliableServiceTest extends DirectModeFixture {
+  private record DelayedRead(CompletableFuture<Void> answered, CompletableFuture<Void> delivery) {}
+
   private final Scheduler scheduler = SystemScheduler.getInstance();
   private final EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
   private final Queue<UnaryOperator<CompletableFuture<CommitResponse>>> commitFaults =
@@ -79,19 +81,47 @@ class UnreliableServiceTest extends DirectModeFixture {
 
   @Test
   void neverDeliversAnOlderHeadAfterANewerOne() {
-    CompletableFuture<Void> answered = new CompletableFuture<>();
-    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    DelayedRead read = delayNextRead();
+    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
+    read.answered().join();
+    List<DataFile> files = appendFiles(table, "a", 1);
+    assertThat(handle.getSnapshot(Duration.ZERO).join().getVersion()).isEqualTo(2);
+    read.delivery().complete(null);
+    assertThat(slowPlan.join().files()).isEqualTo(files);
+  }
+
+  @Test
+  void delaysNewReadsForAPlanThatFasterOnesKeepInvalidating() {
+    DelayedRead attempt = delayNextRead();
+    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
+    for (int index = 0; index < 3; index++) {
+      attempt.answered().join();
+      appendFiles(table, "a", 1);
+      handle.getSnapshot(Duration.ZERO).join();
+      DelayedRead repetition = delayNextRead();
+      attempt.delivery().complete(null);
+      attempt = repetition;
+    }
+    attempt.answered().join();
+    appendFiles(table, "a", 1);
+    DelayedRead fastRead = delayNextRead();
+    CompletableFuture<Snapshot> newer = handle.getSnapshot(Duration.ZERO);
+    assertThat(readFaults).as("the fault of the read that is not sent yet").hasSize(1);
+
+    attempt.delivery().complete(null);
+    assertThat(slowPlan.join().files()).hasSize(3);
+    fastRead.delivery().complete(null);
+    assertThat(newer.join().getFileCount()).isEqualTo(4);
+  }
+
+  private DelayedRead delayNextRead() {
+    DelayedRead read = new DelayedRead(new CompletableFuture<>(), new CompletableFuture<>());
     readFaults.add(
         response ->
             response
-                .whenComplete((value, failure) -> answered.complete(null))
-                .thenCombine(delivery, (value, unused) -> value));
-    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
-    answered.join();
-    List<DataFile> files = appendFiles(table, "a", 1);
-    assertThat(handle.getSnapshot(Duration.ZERO).join().getVersion()).isEqualTo(2);
-    delivery.complete(null);
-    assertThat(slowPlan.join().files()).isEqualTo(files);
+                .whenComplete((value, failure) -> read.answered().complete(null))
+                .thenCombine(read.delivery(), (value, unused) -> value));
+    return read;
   }
 
   private void loseCommitResponse(ServiceException.Code code) {

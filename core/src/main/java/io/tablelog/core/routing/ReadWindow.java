@@ -78,7 +78,10 @@ public final class ReadWindow {
     return submitTo(waiting, send);
   }
 
-  /** Like {@link #submitRead}, for a later page of a plan. It passes the waiting new reads. */
+  /**
+   * Like {@link #submitRead}, for a later request of a started plan. It passes the waiting new
+   * reads.
+   */
   public CompletableFuture<ReadResponse> submitContinuation(
       Function<Duration, CompletableFuture<ReadResponse>> send) {
     return submitTo(continuations, send);
