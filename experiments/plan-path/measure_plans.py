@@ -9,6 +9,7 @@ import argparse
 import csv
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -17,9 +18,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-# After the log line that announces the load, the clients connect, and then a fixed delay passes.
-CONNECT_S_PER_CLIENT = 0.00036
-START_DELAY_S = 2.5
+START_PATTERN = re.compile(r"the clock starts in ([0-9.]+) s")
 
 
 def parse_cores(text):
@@ -34,10 +33,11 @@ def parse_arguments():
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--server-cores", type=parse_cores, nargs="+", required=True)
     parser.add_argument("--other-cores", required=True, help="for the generator and storage")
-    parser.add_argument("--pin-after", type=float, default=0, help="seconds of warm-up, unpinned")
+    parser.add_argument("--pin-after", type=float, default=0, help="seconds of shared cores")
     parser.add_argument("--window", type=float, nargs=2, required=True, help="seconds of the run")
     parser.add_argument("--rate-factor", type=float, default=1, help="multiplies the plan rates")
     parser.add_argument("--generator-heap", default="8g")
+    parser.add_argument("--server-heap", default="4g")
     parser.add_argument("--timeout", type=float, default=60, help="seconds after the load ends")
     return parser.parse_known_args()
 
@@ -72,7 +72,9 @@ def start_bench(arguments, bench_arguments, workload):
         f"-XX:ActiveProcessorCount={len(arguments.server_cores[0])}",
         "-XX:CICompilerCount=4",
         f"-Xlog:gc:file={directory.resolve()}/gc-%p.log",
-        *"-Xms4g -Xmx4g -XX:+UseG1GC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch".split(),
+        f"-Xms{arguments.server_heap}",
+        f"-Xmx{arguments.server_heap}",
+        *"-XX:+UseG1GC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch".split(),
     ]
     server_count = len(arguments.server_cores)
     command = [
@@ -135,18 +137,20 @@ def run_measurement(arguments, bench_arguments):
         group["count"] = round(group["count"] * arguments.rate_factor)
     bench = start_bench(arguments, bench_arguments, workload)
     try:
-        while "Running the load" not in (log_text := (directory / "bench.log").read_text()):
+        while not (start := START_PATTERN.search(log_text := (directory / "bench.log").read_text())):
             if bench.poll() is not None:
                 raise SystemExit(f"bench ended before the load started: {log_text[-300:]}")
             time.sleep(0.1)
-        client_count = sum(group["count"] for group in workload["tables"][0]["dashboards"])
-        delay_s = START_DELAY_S + client_count * CONNECT_S_PER_CLIENT
+        delay_s = float(start[1])
         start_time = time.monotonic() + delay_s
         server_ids = [
             child
             for child in list_children(bench.pid)
             if "server" in read_if_present(f"/proc/{child}/cmdline").split("\0")
         ]
+        # During the warm-up, the JIT compiler may also use the generator's cores.
+        other_cores = parse_cores(arguments.other_cores)
+        pin_servers(server_ids, [cores + other_cores for cores in arguments.server_cores])
         pin_arguments = (server_ids, arguments.server_cores)
         pin_delay_s = delay_s + arguments.pin_after if arguments.pin_after else 0
         threading.Timer(pin_delay_s, pin_servers, pin_arguments).start()

@@ -16,9 +16,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the clients, the cleanup and the faults of a workload, and records what happens. */
 public final class LoadGenerator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadGenerator.class);
+  private static final double START_DELAY_S = WriterJob.MAX_LEAD_S + 0.5;
   private static final double PROBE_INTERVAL_S = 0.05;
   private static final int PROBE_BYTE_COUNT = 1024;
 
@@ -54,7 +58,8 @@ public final class LoadGenerator {
   public Measurements runLoad(List<LoadedTable> tables) throws InterruptedException {
     try {
       Runnable starter = clients.connectClients(tables);
-      clock.startAfter(Seconds.toNanos(WriterJob.MAX_LEAD_S + 0.5));
+      clock.startAfter(Seconds.toNanos(START_DELAY_S));
+      LOGGER.info("The clients are connected; the clock starts in {} s", START_DELAY_S);
       starter.run();
       for (int index = 0; index < tables.size(); index++) {
         scheduleCleanup(tables.get(index), (double) index / tables.size());
