@@ -73,4 +73,9 @@ final class SuspendableScheduler implements Scheduler {
   public Executor getBackgroundExecutor() {
     return system.getBackgroundExecutor();
   }
+
+  @Override
+  public Executor getUrgentExecutor() {
+    return system.getUrgentExecutor();
+  }
 }

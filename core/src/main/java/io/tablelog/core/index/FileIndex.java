@@ -115,7 +115,7 @@ public final class FileIndex {
     if (files.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return Work.runTask(
+    return Work.runUrgentTask(
         store,
         files.size() > Work.MAX_INLINE_FILE_COUNT / 4,
         () -> new FileLookup(files, store).findMissing(sources));

@@ -39,7 +39,7 @@ public final class FileSets {
   public static CompletableFuture<FileSet> stageFiles(List<DataFile> files, PartWriter writer) {
     PartStore store = writer.getStore();
     int partByteCount = store.getCache().getPartByteCount();
-    return Work.runTask(
+    return Work.runUrgentTask(
         store,
         files.size() > Work.MAX_INLINE_FILE_COUNT,
         () -> {
@@ -48,7 +48,8 @@ public final class FileSets {
             return CompletableFuture.completedFuture(createInline(FileList.of(files)));
           }
           List<FilePart> parts = PartBuilder.mergeInputs(List.of(sorted), partByteCount);
-          CompletableFuture<List<PartReference>> written = PartCodec.writeParts(parts, 0, writer);
+          CompletableFuture<List<PartReference>> written =
+              PartCodec.writeParts(parts, 0, writer, store.getScheduler().getUrgentExecutor());
           FileSet.Builder totals = computeTotals(sorted.slices());
           return written.thenApply(references -> totals.addAllParts(references).build());
         });

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Converts file parts to and from stored objects. */
 final class PartCodec {
@@ -54,10 +55,17 @@ final class PartCodec {
   /** Encodes {@code parts} on the background executor, then stores and caches them. */
   static CompletableFuture<List<PartReference>> writeParts(
       List<FilePart> parts, int tier, PartWriter writer) {
+    return writeParts(
+        parts, tier, writer, writer.getStore().getScheduler().getBackgroundExecutor());
+  }
+
+  /** Like the other form, but encodes on {@code executor}. */
+  static CompletableFuture<List<PartReference>> writeParts(
+      List<FilePart> parts, int tier, PartWriter writer, Executor executor) {
     return Futures.mapConcurrently(
         parts,
         WRITE_CONCURRENCY,
-        part -> Work.runInBackground(writer.getStore(), () -> writePart(part, tier, writer)));
+        part -> Work.runOnExecutor(executor, () -> writePart(part, tier, writer)));
   }
 
   /** Describes a non-empty part. */

@@ -59,8 +59,10 @@ final class TailSegment implements Source {
     CompletableFuture<FilePart> created =
         start.thenCompose(
             unused ->
-                Work.computeValue(
-                    store, byteCount > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
+                Work.runUrgentTask(
+                    store,
+                    byteCount > MAX_INLINE_SORT_BYTE_COUNT,
+                    () -> CompletableFuture.completedFuture(sortChanges(store))));
     if (!files.compareAndSet(null, created)) {
       return loadFiles(store, priority);
     }

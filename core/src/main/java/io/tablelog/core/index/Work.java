@@ -3,6 +3,7 @@ package io.tablelog.core.index;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Keeps long computations off the calling thread, which may be the commit loop's. */
@@ -23,6 +24,14 @@ final class Work {
     return runTask(store, isLong, () -> CompletableFuture.completedFuture(task.get()));
   }
 
+  /** Like {@link #runTask}, for a task that a commit waits for. */
+  static <T> CompletableFuture<T> runUrgentTask(
+      PartStore store, boolean isLong, Supplier<CompletableFuture<T>> task) {
+    return isLong
+        ? runOnExecutor(store.getScheduler().getUrgentExecutor(), task)
+        : Futures.callOperation(task);
+  }
+
   /** Runs a long computation that a commit waits for, ahead of scans and checkpoints. */
   static <T> CompletableFuture<T> computeUrgently(PartStore store, Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, store.getScheduler().getUrgentExecutor());
@@ -30,7 +39,11 @@ final class Work {
 
   static <T> CompletableFuture<T> runInBackground(
       PartStore store, Supplier<CompletableFuture<T>> task) {
-    return CompletableFuture.completedFuture(task)
-        .thenComposeAsync(Supplier::get, store.getScheduler().getBackgroundExecutor());
+    return runOnExecutor(store.getScheduler().getBackgroundExecutor(), task);
+  }
+
+  static <T> CompletableFuture<T> runOnExecutor(
+      Executor executor, Supplier<CompletableFuture<T>> task) {
+    return CompletableFuture.completedFuture(task).thenComposeAsync(Supplier::get, executor);
   }
 }

@@ -12,11 +12,15 @@ import io.tablelog.core.format.DataChange.Kind;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
+import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.Refusal.Reason;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.ManualScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +145,34 @@ final class CommitTest {
         .hasSize(fileCount)
         .doesNotContain(inputs.get(0));
     assertThat(table.commitRequest(createReader(0, readVersion, 3)).hasAccepted()).isTrue();
+  }
+
+  @Test
+  void stagesAndCommitsALargeCompactionAheadOfBackgroundTasks() {
+    List<DataFile> inputs = table.createFiles(3, STAGED_FILE_COUNT);
+    long readVersion =
+        table.commitRequest(table.createAppend("stream", 0, inputs)).getAccepted().getVersion();
+    ManualScheduler scheduler = new ManualScheduler();
+    scheduler.setBackgroundDelay(Duration.ofHours(1));
+    TableEngine busy =
+        new EnginePool(table.store, scheduler, EngineSettings.createDefault())
+            .getEngine(TestTable.NAME);
+    CommitRequest.Builder request =
+        table
+            .createChange(
+                "compactor", 0, Kind.COMPACTION, table.createFiles(3, STAGED_FILE_COUNT), List.of())
+            .setReadVersion(readVersion);
+
+    CompletableFuture<CommitResponse> response =
+        FileSets.stageFiles(inputs, new PartWriter(busy.getParts(), table.allocateUpload()))
+            .thenCompose(
+                removed -> {
+                  request.getRecordBuilder().getEntryBuilder().getDataBuilder().setRemoved(removed);
+                  return busy.submitCommit(request.build());
+                });
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(response).isCompletedWithValueMatching(CommitResponse::hasAccepted);
   }
 
   @Test

@@ -139,7 +139,7 @@ final class TestTable {
     return files;
   }
 
-  private Upload allocateUpload() {
+  Upload allocateUpload() {
     return new Upload(leaseId, uploadNumber.incrementAndGet());
   }
 }

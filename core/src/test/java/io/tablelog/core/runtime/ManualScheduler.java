@@ -16,6 +16,7 @@ public final class ManualScheduler implements Scheduler {
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowNanos;
   private long taskCount;
+  private Duration backgroundDelay = Duration.ZERO;
 
   /** Runs the tasks that are due within {@code duration}. */
   public void runFor(Duration duration) {
@@ -31,6 +32,11 @@ public final class ManualScheduler implements Scheduler {
   /** Advances the clock without running tasks, as when the process is stopped. */
   public void pauseFor(Duration duration) {
     nowNanos += duration.toNanos();
+  }
+
+  /** Delays later background tasks that are not urgent, as a backlog of them does. */
+  public void setBackgroundDelay(Duration delay) {
+    backgroundDelay = delay;
   }
 
   public int countTasks() {
@@ -66,6 +72,11 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public Executor getBackgroundExecutor() {
+    return action -> scheduleTask(backgroundDelay, action);
+  }
+
+  @Override
+  public Executor getUrgentExecutor() {
     return this;
   }
 }
