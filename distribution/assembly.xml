@@ -16,9 +16,11 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>workloads/**</include>
       </includes>
     </fileSet>

@@ -17,6 +17,16 @@ class ManualExampleTest {
   }
 
   @Test
+  void runsShellExamplesOfCleanupManual(@TempDir Path directory) throws Exception {
+    String script =
+        "export TABLELOG_WAREHOUSE=$PWD; tablelog create T --schema 'id int'\n"
+            + Examples.readScript("docs/cleanup.md").replace("./tablelog", "tablelog")
+            + "tablelog describe T";
+
+    assertThat(runScript(script, directory)).containsPattern("retention\\W+30d");
+  }
+
+  @Test
   void runsTableExampleOfReadme(@TempDir Path directory) throws Exception {
     String example =
         Examples.readBlocks("README.md", "sh")

@@ -95,13 +95,17 @@ class ProcedureTest extends SparkFixture {
   }
 
   @Test
-  void createsNoTableForRefusedImport() {
+  void createsTableOnlyForAcceptedImport() {
     String location = directory.resolve("mixed").toString();
     spark.sql("SELECT 1 AS id").write().parquet(location + "/p=1");
     spark.sql("SELECT 'two' AS id").write().parquet(location + "/p=2");
     assertThatThrownBy(() -> runSql("CALL lake.system.import('mixed', '" + location + "')"))
         .hasStackTraceContaining("column 'id' has type");
     assertThat(catalog.listTables()).containsExactly("t");
+
+    String call = "CALL lake.system.import('mixed', '" + location + "/p=1')";
+    assertThat(queryRows(call).get(0)).startsWith("2,false,");
+    assertThat(queryRows(call).get(0)).startsWith("2,true,");
   }
 
   @Test
