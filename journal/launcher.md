@@ -29,3 +29,13 @@ showed every application class coming from its jar; after a rename, 37 did.
 
 `Main` also builds the picocli model only of the subcommands that the arguments name. I did not measure
 that change by itself.
+
+## Library versions in a user's project
+
+A project that depended only on `tablelog-client` could commit, but every scan threw `IncompatibleClassChangeError`. Maven applies
+only the root project's dependency management, so the project got gRPC's Android build of Guava, whose `Supplier` does not extend the
+JDK's. No test in the reactor could see this, because all inherit the parent's versions.
+
+Declaring Guava in each library module fixed that project, but not one that lists gRPC itself. Compiling the libraries against the
+Android build showed that only four calls of `Suppliers.memoize` differed; they now go through `LazyValues`. The module
+`consumer-check` has no parent, and commits and scans with the Android build.
