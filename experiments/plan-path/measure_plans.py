@@ -37,6 +37,7 @@ def parse_arguments():
     parser.add_argument("--window", type=float, nargs=2, required=True, help="seconds of the run")
     parser.add_argument("--rate-factor", type=float, default=1, help="multiplies the plan rates")
     parser.add_argument("--generator-heap", default="8g")
+    parser.add_argument("--generator-option", action="append", default=[], help="for its JVM")
     parser.add_argument("--server-heap", default="4g")
     parser.add_argument("--timeout", type=float, default=60, help="seconds after the load ends")
     return parser.parse_known_args()
@@ -87,7 +88,8 @@ def start_bench(arguments, bench_arguments, workload):
         *bench_arguments,
     ]
     heap = arguments.generator_heap
-    environment = dict(os.environ, TABLELOG_JAVA_OPTS=f"-Xms{heap} -Xmx{heap} -XX:+AlwaysPreTouch")
+    options = [f"-Xms{heap}", f"-Xmx{heap}", "-XX:+AlwaysPreTouch", *arguments.generator_option]
+    environment = dict(os.environ, TABLELOG_JAVA_OPTS=" ".join(options))
     with open(directory / "bench.log", "w") as log:
         return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 

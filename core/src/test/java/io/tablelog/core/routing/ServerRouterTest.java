@@ -270,6 +270,31 @@ class ServerRouterTest {
   }
 
   @Test
+  void keepsReadsOffARestartedServerThroughAnOutageOfStorage() {
+    TableService reader = restartServerOfReader();
+    assertThat(readWithin(reader, 65)).isEqualTo(1);
+    servers.forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
+    for (int second = 0; second < 60; second++) {
+      assertThatThrownBy(() -> readWithin(reader, 1000))
+          .hasMessageContaining("STORAGE_UNAVAILABLE");
+    }
+    servers.forEach(server -> server.failureCode = null);
+    assertThat(readWithin(reader, 5000)).isEqualTo(1);
+    assertThat(readWithin(reader, 65)).isEqualTo(0);
+  }
+
+  @Test
+  void endsTheRecoveryOfAServerThatKeepsRefusingCopies() {
+    TableService reader = restartServerOfReader();
+    servers.get(0).failureCode = Code.OVERLOADED;
+    for (int second = 0; second < WarmingReads.MAX_FAILURE_PERIOD.toSeconds() + 10; second++) {
+      assertThat(readWithin(reader, 1000)).isEqualTo(1);
+    }
+    servers.get(0).failureCode = null;
+    assertThat(readWithin(reader, 65)).isEqualTo(0);
+  }
+
+  @Test
   void waitsForAReservationBeyondTheRequestTimeout() {
     servers.get(0).responder =
         request -> CommitResponse.newBuilder().setRetryAfterMs(60_000).build();
