@@ -70,7 +70,8 @@ final class AdminTransport {
 
   /**
    * Posts an idempotent call to the node that answered last. The next node gets a copy if that one
-   * fails or is silent for {@code hedgeDelay}, so a paused node delays a caller only once.
+   * fails or is silent for {@code hedgeDelay}, so a paused node delays a caller only once. A copy
+   * that stays silent, as on a connection to a node that lost power, does not use up the attempts.
    */
   byte[] callAnyNode(String path, Object message, Duration hedgeDelay) throws IOException {
     byte[] body = AdminProtocol.encodeMessage(message);
@@ -78,8 +79,11 @@ final class AdminTransport {
     int firstNode = preferredNode;
     int sentCount = 0;
     int failureCount = 0;
+    long copyDeadlineNanos = System.nanoTime() + BULK_TIMEOUT.toNanos();
+    boolean wasSilent = false;
     while (true) {
-      if (sentCount < MAX_ATTEMPT_COUNT
+      if ((sentCount < MAX_ATTEMPT_COUNT
+              || (wasSilent && System.nanoTime() - copyDeadlineNanos < 0))
           && sentCount - failureCount < Math.min(endpoints.size(), 3)) {
         int nodeIndex = (firstNode + sentCount++) % endpoints.size();
         CompletableFuture<byte[]> call = callNode(nodeIndex, "POST", path, body, BULK_TIMEOUT);
@@ -95,11 +99,14 @@ final class AdminTransport {
       try {
         CompletableFuture<byte[]> call =
             finishedCalls.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
+        wasSilent = call == null;
         if (call != null) {
           return call.get();
         }
       } catch (ExecutionException e) {
-        if (e.getCause() instanceof RefusedCallException || ++failureCount == MAX_ATTEMPT_COUNT) {
+        failureCount++;
+        if (e.getCause() instanceof RefusedCallException
+            || failureCount == Math.max(sentCount, MAX_ATTEMPT_COUNT)) {
           throw new IOException("Call %s failed: %s".formatted(path, e.getCause()), e);
         }
       } catch (InterruptedException e) {
