@@ -8,8 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Prevents the starvation of a slow head read. A handle repeats a read whose answer is older than
- * one that it has delivered, so on a changing table faster reads could invalidate every attempt.
+ * Prevents the starvation of a slow head read. A handle repeats a read whose answer is older than a
+ * version that it has delivered, so faster reads or its own commits could invalidate every attempt.
  * Thread-safe.
  */
 final class HeadReadGate {
@@ -20,13 +20,13 @@ final class HeadReadGate {
     this.executor = executor;
   }
 
-  /** Starts {@code read} once the priority reads that are in progress now have ended. */
-  <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
+  /** Starts {@code call} once the priority reads that are in progress now have ended. */
+  <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
     CompletableFuture<Void> current = opened;
-    return current.isDone() ? read.get() : current.thenComposeAsync(unused -> read.get(), executor);
+    return current.isDone() ? call.get() : current.thenComposeAsync(unused -> call.get(), executor);
   }
 
-  /** Starts {@code read} now, and delays new reads until it succeeds or fails. */
+  /** Starts {@code read} now, and delays new calls until it succeeds or fails. */
   <T> CompletableFuture<T> startPriorityRead(Supplier<CompletableFuture<T>> read) {
     CompletableFuture<Void> ended = new CompletableFuture<>();
     synchronized (this) {

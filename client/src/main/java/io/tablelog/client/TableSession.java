@@ -38,7 +38,9 @@ final class TableSession {
   /** As a staleness bound, accepts any version from the request's minimum on. */
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
 
-  /** From this repetition of a head read on, the handle's new head reads wait for it. */
+  /**
+   * From this repetition of a head read on, the handle's new head reads and commits wait for it.
+   */
   private static final int PRIORITY_REPETITION_NUMBER = 3;
 
   private record KnownDefinition(long version, TableDefinition definition) {}
@@ -165,7 +167,7 @@ final class TableSession {
 
   /** Fails with the public exceptions of a commit. */
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
-    return Futures.callOperation(() -> getService().submitCommit(request))
+    return Futures.callOperation(() -> headReads.startCall(() -> service.submitCommit(request)))
         .thenApply(RefusalException::requireAccepted)
         .handle(
             (accepted, failure) -> {
@@ -193,7 +195,7 @@ final class TableSession {
 
   private CompletableFuture<Described> readWithDefinition(ReadRequest.Builder builder) {
     return isHeadRead(builder)
-        ? headReads.startRead(() -> sendAttempt(builder, 0))
+        ? headReads.startCall(() -> sendAttempt(builder, 0))
         : sendAttempt(builder, 0);
   }
 

@@ -114,6 +114,33 @@ class UnreliableServiceTest extends DirectModeFixture {
     assertThat(newer.join().getFileCount()).isEqualTo(4);
   }
 
+  @Test
+  void delaysNewCommitsForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
+    DelayedRead attempt = delayNextRead();
+    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
+    for (int index = 0; index < 3; index++) {
+      attempt.answered().join();
+      try (Append append = handle.beginAppend().join()) {
+        addFiles(append, "a", 1);
+        append.commitBatch(BatchId.of("writer", index));
+      }
+      DelayedRead repetition = delayNextRead();
+      attempt.delivery().complete(null);
+      attempt = repetition;
+    }
+    attempt.answered().join();
+    try (Append append = handle.beginAppend().join()) {
+      addFiles(append, "a", 1);
+      commitFaults.add(UnaryOperator.identity());
+      CompletableFuture<Committed> committed = append.commitBatchAsync(BatchId.of("writer", 3));
+      assertThat(commitFaults).as("the fault of the commit that is not sent yet").hasSize(1);
+
+      attempt.delivery().complete(null);
+      assertThat(slowPlan.join().files()).hasSize(3);
+      assertThat(committed.join().version()).isEqualTo(5);
+    }
+  }
+
   private DelayedRead delayNextRead() {
     DelayedRead read = new DelayedRead(new CompletableFuture<>(), new CompletableFuture<>());
     readFaults.add(
