@@ -95,9 +95,13 @@ final class S3BucketOperations {
             .addHeader("Content-MD5", Md5Utils.md5AsBase64(body));
     retryOperation(
         () -> {
-          Element result =
-              XmlDocuments.parseResponse(transport.sendRequest(request), "DeleteResult");
-          for (Element error : findChildren(result, "Error")) {
+          S3Response response = transport.sendRequest(request).requireSuccess();
+          // Without failures, a quiet response may have no body.
+          List<Element> errors =
+              response.body().length == 0
+                  ? List.of()
+                  : findChildren(XmlDocuments.parseResponse(response, "DeleteResult"), "Error");
+          for (Element error : errors) {
             String code = getChildText(error, "Code");
             if (!code.equals("NoSuchKey")) {
               throw new StorageException(
@@ -105,7 +109,7 @@ final class S3BucketOperations {
                   !PERMANENT_DELETE_CODES.contains(code));
             }
           }
-          return result;
+          return response;
         });
   }
 

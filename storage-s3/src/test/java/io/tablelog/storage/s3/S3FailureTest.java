@@ -111,6 +111,13 @@ class S3FailureTest {
   }
 
   @Test
+  void acceptsQuietDeleteResponseWithoutBody() throws IOException {
+    URI endpoint = startServer(exchange -> sendBody(exchange, 200, ""));
+    openStore(endpoint).deleteObjects(List.of("key")).join();
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
   void neverReportsWriteWithErrorBodyAsSuccessful() throws IOException {
     ObjectStore store =
         openStore(startServer(exchange -> sendError(exchange, 200, "PreconditionFailed")));
