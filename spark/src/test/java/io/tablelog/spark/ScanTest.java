@@ -204,6 +204,19 @@ class ScanTest extends SparkFixture {
         .contains("LocalTableScan");
   }
 
+  @Test
+  void countsADistinctConstantOnce() {
+    runSql("CREATE TABLE t (id BIGINT)");
+    for (int rowCount = 0; rowCount <= 4; rowCount++) {
+      String distinctCount = rowCount == 0 ? "0" : "1";
+      assertThat(queryRows("SELECT count(*) FROM t")).containsExactly(String.valueOf(rowCount));
+      assertThat(queryRows("SELECT count(DISTINCT 1) FROM t")).containsExactly(distinctCount);
+      assertThat(queryRows("SELECT count(DISTINCT c) FROM (SELECT 'a' AS c FROM t)"))
+          .containsExactly(distinctCount);
+      runSql("INSERT INTO t VALUES (7)");
+    }
+  }
+
   private static long countScannedRows(Dataset<Row> query) {
     return query
         .queryExecution()

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
@@ -45,7 +46,11 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   private OptionalInt limit = OptionalInt.empty();
   private boolean countsRows;
 
-  /** The answer to COUNT(*), from the log. */
+  /**
+   * Partial counts, from the log. Spark 4.1 offers both COUNT(*) and COUNT(DISTINCT constant) as
+   * {@link CountStar}, and completes them with SUM and SUM(DISTINCT). So the partial counts add up
+   * to {@code rowCount}, and the distinct ones to 1, or to 0 without rows.
+   */
   public record CountScan(long rowCount, io.tablelog.core.expression.Predicate predicate)
       implements LocalScan {
     @Override
@@ -55,7 +60,14 @@ public final class QueryScanBuilder extends TablelogScanBuilder
 
     @Override
     public InternalRow[] rows() {
-      return new InternalRow[] {new GenericInternalRow(new Object[] {rowCount})};
+      long remainder = rowCount - 1;
+      LongStream partialCounts =
+          rowCount <= 2
+              ? LongStream.of(0, Math.min(rowCount, 1), Math.max(remainder, 0))
+              : LongStream.of(1, remainder, remainder, -remainder);
+      return partialCounts
+          .mapToObj(count -> new GenericInternalRow(new Object[] {count}))
+          .toArray(InternalRow[]::new);
     }
   }
 
@@ -89,15 +101,11 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   @Override
-  public boolean supportCompletePushDown(Aggregation aggregation) {
-    return aggregation.groupByExpressions().length == 0
-        && aggregation.aggregateExpressions().length == 1
-        && aggregation.aggregateExpressions()[0] instanceof CountStar;
-  }
-
-  @Override
   public boolean pushAggregation(Aggregation aggregation) {
-    countsRows = supportCompletePushDown(aggregation);
+    countsRows =
+        aggregation.groupByExpressions().length == 0
+            && aggregation.aggregateExpressions().length == 1
+            && aggregation.aggregateExpressions()[0] instanceof CountStar;
     return countsRows;
   }
 
