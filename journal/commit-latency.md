@@ -20,6 +20,16 @@ answer. Applying the object, 12 ms, now overlaps the PUT. The target of 155 ms l
 profile is flat. Deciding requests while they arrive would save 17 ms at most, and is not built. Batched calls would help only a generator
 whose writers share connections. The cap of 4 MiB for an object does not bind.
 
+On 20 idle cores, warmed bursts of 3,000 take 137 to 183 ms at the median, of which the server's trace shows 22 to 31 for arrival, up to 10 for the last
+gathering step, 13 to 24 to decide, 4 to encode, 71 to 112 for the PUT and 10 to 17 to answer.
+
+| Tried or considered | Result |
+|---|---|
+| 32 connections instead of 4 | No gain: p50 166 ms with both. Arrival took 36 to 54 ms, and the answers 27 to 53. |
+| A faster decision | Its profile is flat, and mostly the first touch of each request and lease. |
+| Compressed log objects | Not built. By estimate it saves 12 ms of the PUT, and costs a format version. |
+| The first burst | It takes 214 to 251 ms, because the server must first look up each writer's highest batch, in code that is not compiled yet. `aligned-bursts.json` has six bursts, so that one alone sets p99. |
+
 ## The tail
 
 A hedged PUT cures a slow request. When only the response is slow, the hedge gets ALREADY_EXISTS and then needs a GET. The writer now sends

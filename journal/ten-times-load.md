@@ -66,17 +66,46 @@ p50 / p99 in ms. [performance.md](../docs/performance.md#ten-times-the-load) has
 | Cheaper merges, 21 GB heaps, load average 130 | 10,000 dashboards | Shenandoah | 117 / 1,585 | Plan p99 of 32 s; unchecked |
 | Separate scan threads, load average 80 | full | G1, 10 GB | 146 / 3,799 | Plan p99 of 61 s; unchecked |
 
+Five runs of `4fee845` on 16 cores of a shared host, with G1 in the servers, and in the generator except in run 1. The merge column
+excludes the window of the server's restart.
+
+| Host's load average | Append | PUT | Plan | GET p99 | Merge p50 / max | Append p99 during merges | Slowest append, server killed | Deleted |
+|---|---|---|---|---|---|---|---|---|
+| 110 | 136 / 1,898 | 74 / 489 | 60 / infinite | 432 | 1,976 / 21,355 | 2,242 | 2,203 | 23% |
+| 44 | 113 / 518 | 68 / 253 | 48 / 514 | 223 | 1,581 / 3,874 | 745 | 1,405 | 100% |
+| 36 | 100 / 205 | 63 / 146 | 39 / 88 | 124 | 536 / 951 | 268 | 478 | 100% |
+| 74 | 102 / 283 | 64 / 167 | 41 / 178 | 152 | 573 / 1,684 | 398 | 621 | all but 8 files |
+| 20 | 102 / 301 | 64 / 190 | 41 / 203 | 153 | 722 / 1,836 | 374 | 612 | 100% |
+
+## The tail while merges commit
+
+Append p99 rose by 24% to 41% during merges in those runs. I matched each slow half second of one profiled run with the garbage collection
+logs, and found three causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Forty compactions that commit together put 5 MB of inline lists in one or two log objects. | The slowest append of those five half seconds took 332, 321, 266, 389 and 296 ms, and PUTs were normal in them. | `LargeRequestBudget`. Then 210, 210, 210, 258 and 223 ms. The cost: the compactions' p50 rose from 298 to 461 ms. |
+| G1 paused the generator 21 times for 26 to 83 ms, and the servers 15 times for up to 108 ms, in the 65 s of the merges. | Their logs. | Shenandoah in both. |
+| A merge's lookup of its removed files, and the client's sorting and encoding, queued behind key lookups and checkpoints for up to 1 s. | The code; a test with a delayed background queue shows it. | They use the urgent executor. The generator's scheduler had also dropped that priority. |
+
+One run each, on 20 or 24 cores of the shared host; only the first checked its history. The second changes the budget, the collector and
+the JDK together, and only the compactions' half seconds above separate the budget's gain.
+
+| Configuration | Append | PUT p99 | Append p99 during merges | Merge p50 / max |
+|---|---|---|---|---|
+| `b2143c6`, G1, Java 17, profiler on | 102 / 230 | 154 | 312 | 548 / 1,646 |
+| Budget, generational Shenandoah, Java 25 | 98 / 193 | 149 | 228 | 530 / 1,237 |
+| Budget, Shenandoah, Java 17 | 100 / 208 | 150 | 248 | 596 / 1,743 |
+URGENT_ROW
+
+- **ZGC on Java 25** was abandoned. Its heap is shared memory, which has no huge pages here, and a server had not committed its 23 GB after 63 s.
+- **G1 stays the server's default.** Not every JDK has Shenandoah, and the overload limits of small heaps were measured with G1.
+- **The baseline commit** gave no report at this size. Plans began to exceed their 120 s timeout 152 s into the run, and I stopped it 110 s
+  after the load's end, with 8 GB of the host's memory left. It had 20 cores, shared with a load of about two.
+
 ## Remaining bottlenecks
 
-- **CPU time between 180 and 250 s.** The generator, the servers and the storage node use 11 to 16 cores, and the same phase costs up to half as
-  much again when the host's other cores are busy. Once they saturate, the backlog of plans can outlast the run.
-- **Host load does not explain every miss.** The fifth final run had the quietest host, and its slowest merge still took 1.8 s.
-- **A restarted server** uses about six cores for 30 s, to touch its heap, load the index, build bounds trees and compile. Merges that commit
-  meanwhile take up to 1.9 s.
-- **Append p99 rises by 31% and 41% during merges** in the two best runs, against a target of 25%. The cause was not isolated. G1 pauses the committing
-  server for up to 150 ms in that phase, and the generator for up to 140 ms.
-- **Warming ends during a storage outage**, it seems: copies fail at once, so nothing extends the recovery. In the saturated runs, reads moved to
-  the half-loaded server at about that time.
+REMAINING
 
 ## Low deleted shares in short workloads
 
