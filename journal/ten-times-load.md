@@ -96,7 +96,9 @@ the JDK together, and only the compactions' half seconds above separate the budg
 | `b2143c6`, G1, Java 17, profiler on | 102 / 230 | 154 | 312 | 548 / 1,646 |
 | Budget, generational Shenandoah, Java 25 | 98 / 193 | 149 | 228 | 530 / 1,237 |
 | Budget, Shenandoah, Java 17 | 100 / 208 | 150 | 248 | 596 / 1,743 |
-URGENT_ROW
+| The same, with the urgent executor | 98 / 211 | 153 | 284 | 534 / 1,399 |
+
+The urgent executor's gain is within the noise of these runs.
 
 - **ZGC on Java 25** was abandoned. Its heap is shared memory, which has no huge pages here, and a server had not committed its 23 GB after 63 s.
 - **G1 stays the server's default.** Not every JDK has Shenandoah, and the overload limits of small heaps were measured with G1.
@@ -105,7 +107,10 @@ URGENT_ROW
 
 ## Remaining bottlenecks
 
-REMAINING
+- **The slowest merges** fall between 232 and 240 s, when the restarted server loads and indexes 60 million files with six to eight cores.
+  Plain PUTs to the one storage node then take up to twice their usual time too.
+- **A merge's median** of 530 ms is, by estimate, 325 ms of storage requests (the slowest of seven PUTs, the slowest of seven GETs, and the
+  commit) and 175 ms of processor time, of which no step takes more than 35.
 
 ## Low deleted shares in short workloads
 
