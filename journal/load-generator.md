@@ -63,8 +63,7 @@ minutes from the run's first minute. Afterwards the generator, with an 8 GB heap
 and never recovered. The servers' heaps held 1.3 GB.
 
 A histogram had 7.6 GB of byte arrays, 21,269 read responses and 10,242 finished plans that waited for their digest. The generator's queue for
-the digests of large plans has no bound, which explains those. The client may have held the other responses as pages of unfinished plans:
-the read window treats a continuation like a new read, so it can start many plans before it ends one. That is not established, and neither is fixed.
+the digests of large plans had no bound. [plan-path.md](plan-path.md#a-backlog-that-exhausted-the-heap) has the reproduction and the fix.
 The mistake was to share a host without a memory limit for each benchmark.
 
 ## Runs of kobalt.json at earlier commits

@@ -49,8 +49,7 @@ there lost 4.5% of its time in stalls over 3 ms, so its tails mean little, and i
 The window sits above retries and routing. A waiting read therefore has no timer and is never duplicated to a second server, and a refused
 one keeps its slot during its backoff, which bounds the retry rate.
 
-Not built: a cache of plans. At 15 versions a second, a cache by version would hit an estimated 15% of this workload. One that lasts for a
-checkpoint would hit about half and save about 25 µs a plan, but its entries would survive young collections, whose pauses set the stale p99.
+Not built: [a cache of plans](#no-plan-cache).
 A streaming RPC would remove the per-call headers and deadlines, but needs its own draining, authentication and buffer accounting.
 
 ## Results
@@ -74,14 +73,78 @@ runs of four. The new code finished every plan in three of three, with p99 of 54
 
 The overload runs are in [performance.md](../docs/performance.md#plans-under-overload).
 
+## No plan cache
+
+async-profiler sampled one server on 3 cores for 15 s of `plan-peak.json`: 10,000 linearizable plans/s, 132 µs each, 3,413 samples.
+
+| Work | Share of the server's CPU |
+|---|---|
+| gRPC, with its system calls | 44% |
+| The scan, which is all that a cache saves | 26% |
+| JIT compiler | 12% |
+| Storage client | 9% |
+
+| Cache | Hit rate, computed from the workload's Zipf distribution | Most that it saves |
+|---|---|---|
+| By version, at 15 versions and 10,000 plans a second | 15% | 4% |
+| By version, at the main job's 200 plans a second | 1% | 0.3% |
+| The 4,000 hottest partitions (50 MB), if no commit ever invalidated one | 59% | 15% |
+
+The last row is out of reach, because the writers change the 400 hottest partitions, which get a third of the plans. Such a cache would also
+test each commit against its predicates, where a mistake returns wrong files, and its entries would lengthen the young collections that set the
+stale p99. What is expensive to derive is cached already: decoded parts, key samples and bounds indexes.
+
+## A backlog that exhausted the heap
+
+A soak [failed](load-generator.md#a-soak-that-failed) on a backlog of 108,000 plans. `plan-backlog.json` leaves one of 60,000, and heap histograms
+of a 2 GB generator were taken every few seconds while it drained. One run each:
+
+| | `b2143c6` | `97c4704` |
+|---|---|---|
+| Finished plans that wait for a digest | 4,418 and growing | at most 71 |
+| Live byte arrays | 1,665 MB and growing | at most 66 MB |
+| Result | no report; killed | every plan finished |
+
+The digest queue held the memory. It now has 64 entries, beyond which the delivering thread computes the digest. The guess that the client held
+pages of unfinished plans was wrong for this workload: there were about as many file lists as finished plans. It was possible for larger plans,
+so `ReadWindow` now prefers continuations and limits the expected response bytes. Only unit tests cover these two changes. Strict priority was
+rejected, because a few full scans would then occupy a small window and starve all other reads.
+
+## Long scans
+
+Key lookups and full scans went directly to the background threads. Now the first step of each waits in a second `PlanQueue`. A limit on
+concurrent scans was rejected, because scans that wait for storage would hold its slots. Marking every response was rejected too: one client's
+full scans would shrink the other clients' windows to one read. `lookup-overload.json` on one server and 8 shared cores, one run each:
+
+| | `97c4704` | `e6fbdf1` |
+|---|---|---|
+| Reads pending in the server while the backlog drains | 3,200 to 4,096 | 66 to 252, after a peak of 1,050 |
+| Appends, p50 / p99 (ms) | 124 / 382 | 96 / 205 |
+| The steady dashboards, p50 / p99 (ms) | 137 / 19,200 | 54 / 17,200 |
+| The slowest lookup (s) | 20.8 | 17.8 |
+
+The steady dashboards share catalogs with the lookups, so their p99 is still that of the client's backlog.
+
+## Followers
+
+The first measurement gave 3,100, 7,000, 24,800 and 24,900 plans/s for 1, 2, 4 and 8 one-core servers. The causes, from single runs on a
+shared host whose speed varied by a factor of two:
+
+| Finding | Evidence | Change |
+|---|---|---|
+| **Repeated reads.** A handle discards an answer that is older than one it has delivered, and reads again. Each dashboard planned every 50 ms, so its plans overlapped. | One warm server answered about 8,000 reads/s while 4,350 plans finished; over half of its scans were repetitions. With one read connection instead of two, 10 to 30% of the reads still were. | Dashboards plan every 0.5 s, and there are 8 times as many. With the next row: 9,700 plans/s for 9,900 reads/s. |
+| **Starvation.** Found by reading that code: a plan that takes longer than the interval between versions is repeated without end while faster reads use its handle. | `UnreliableServiceTest` | Repetitions pass the waiting reads. From the third on, `HeadReadGate` delays the handle's new reads. |
+| **The generator's collector.** | With two servers, Shenandoah took 1.35 cores and the servers were 40% idle, on a saturated host. | The measurement uses the parallel collector. Its gain was not isolated. |
+| **One window for all servers.** | At 90 ms a read, four catalogs with 1,024 reads each cannot exceed 45,000 plans/s. | A window for each server. With two servers no gain shows: 18,900 and 11,600 plans/s, against 18,600 and 14,600 with one window; the second runs had a saturated host. |
+
+The repetition could be dropped if P2 covered only a call that starts after another has returned, which is what the history checkers test. It
+stays, because P2 as written also covers overlapping calls. A plan of several pages is ordered by its first page only.
+
 ## Remaining bottlenecks
 
 - **Goodput under overload is not steady.** One core finished 3,300 to 12,200 linearizable plans/s in different 5 s periods. The JIT
   compiler took 20 to 26% of that core, and the scan waits mostly for DRAM on a shared host; neither was isolated as the cause.
-- **Scaling to 8 servers is not shown.** One-core servers reached 3,100 to 6,200 plans/s each, where the 8-core server's CPU cost predicts
-  9,000. They were measured 7 s after being pinned, probably while still compiling, and the host withheld about one core during that round.
-- **One window covers all servers of a table**, so a congested server slows a client's reads from the others. That may be why 8 servers,
-  at 0.8 cores each, served no more than 4. A window for each server is the next step.
-- **Long scans bypass the queue.** They run on the background threads, and only the window and the count of pending requests bound them.
+- **Overlapping reads on one handle** are still repeated under overload, and a handle's own commits can invalidate a slow plan without limit.
+- **Scans of at most 64 parts with over 1 MB of files** merge on the background threads without passing the long scans' queue.
 - **Many separate client processes** were not measured: the generator's dashboards share four catalogs.
 - **Head probes** cost about 230 GETs/s for each server at any plan rate, because each probe reads two keys every 10 ms.
