@@ -11,11 +11,29 @@ The figures are in docs/clusters.md. This entry records what the runs changed.
 - I expected 939 storage nodes to hurt, because a listing asks every replica group. It did not show in
   append or plan latency. The p99 of single unhedged requests was over 1 s there, and hedging hid it.
 - With all servers silent, one process with many dashboards loads the whole index in direct mode and
-  stalls. Clients now wait 3 s for a silent server before they fall back. The fault table predates that.
+  stalls. Clients now wait 3 s for a silent server before they fall back. The first run below predates that.
 - The machines for the largest run took about 16 minutes to start, which left time for only a
   100-second workload on a smaller table.
 - The soak ran before the simulator batched its deletions and before the cleanup changes. It was not
   repeated, so it does not show whether its one slow period is gone.
+
+## The fault sequence, three times
+
+The slowest append in seconds, in the order of the table in docs/clusters.md. No run broke a promise.
+
+| Commit | Servers cut off | Cut off from storage | Replies lost | One-way | Clocks | Storage power loss | Server power loss | Full disk | Replaced |
+|---|---|---|---|---|---|---|---|---|---|
+| Before `7cd8d20` | 1.7 | 2.8 | 14.0 | 0.4 | 0.2 | 14.2 | 2.7 | 0.4 | 0.4 |
+| `c816e92` | 0.2 | 1.5 | 10.6 | 0.3 | 0.2 | 58.6 | 19.5 | 0.5 | 0.5 |
+| `58a0321` | 0.3 | 1.5 | 12.3 | 1.9 | 0.3 | 11.1 | 6.1 | 0.7 | 1.3 |
+
+In the second run, one writer's batch took 58.6 s, and its next five batches queued behind it; the others took at most 10.3 and 6.1 s. The
+batch ended 60 s after it began to create its files, at the moment of the power loss, and it outlasted the restart of all servers. That
+points to the simulator's bulk creation, whose timeout is 60 s: it had used its six attempts and waited for one that was silent. It now
+keeps sending copies, and a test covers that. I inferred the cause from these times, and the third run had no such batch.
+
+Appends take longer after the servers' power loss than in the first run. The restarted 2-core servers load the index while they take the
+backlog, and clients wait for them instead of staying in direct mode. I did not isolate which of the two costs more.
 
 ## Review of the retried file creation
 
