@@ -133,7 +133,7 @@ shared host whose speed varied by a factor of two:
 | Finding | Evidence | Change |
 |---|---|---|
 | **Repeated reads.** A handle discards an answer that is older than one it has delivered, and reads again. Each dashboard planned every 50 ms, so its plans overlapped. | One warm server answered about 8,000 reads/s while 4,350 plans finished; over half of its scans were repetitions. With one read connection instead of two, 10 to 30% of the reads still were. | Dashboards plan every 0.5 s, and there are 8 times as many. With the next row: 9,700 plans/s for 9,900 reads/s. |
-| **Starvation.** Found by reading that code: a plan that takes longer than the interval between versions is repeated without end while faster reads use its handle. | `UnreliableServiceTest` | Repetitions pass the waiting reads. From the third on, `HeadReadGate` delays the handle's new reads. |
+| **Starvation.** Found by reading that code: a plan that takes longer than the interval between versions is repeated without end while faster reads use its handle. | `UnreliableServiceTest` | Repetitions pass the waiting reads. From the third on, `HeadReadGate` delays the handle's new reads and commits. |
 | **The generator's collector.** | With two servers, Shenandoah took 1.35 cores and the servers were 40% idle, on a saturated host. | The measurement uses the parallel collector. Its gain was not isolated. |
 | **One window for all servers.** | At 90 ms a read, four catalogs with 1,024 reads each cannot exceed 45,000 plans/s. | A window for each server. With two servers no gain shows: 18,900 and 11,600 plans/s, against 18,600 and 14,600 with one window; the second runs had a saturated host. |
 
@@ -144,7 +144,7 @@ stays, because P2 as written also covers overlapping calls. A plan of several pa
 
 - **Goodput under overload is not steady.** One core finished 3,300 to 12,200 linearizable plans/s in different 5 s periods. The JIT
   compiler took 20 to 26% of that core, and the scan waits mostly for DRAM on a shared host; neither was isolated as the cause.
-- **Overlapping reads on one handle** are still repeated under overload, and a handle's own commits can invalidate a slow plan without limit.
+- **Overlapping reads on one handle** are still repeated under overload. The time that a call waits at `HeadReadGate` is outside its request timeout.
 - **Scans of at most 64 parts with over 1 MB of files** merge on the background threads without passing the long scans' queue.
 - **Many separate client processes** were not measured: the generator's dashboards share four catalogs.
 - **Head probes** cost about 230 GETs/s for each server at any plan rate, because each probe reads two keys every 10 ms.

@@ -102,3 +102,32 @@ include packs, yielding, burst gathering, read-back, spilling recovery and the m
 steps, stored sweep progress, a full read window and indexes of batch segments. So the review lowered those constants in a copy, to one file a
 step, one page a progress record and one read a window: seeds 0 to 3,999 passed, and so did 4,000 to 6,999 with batch blocks of 48 bytes as well.
 That was done once, and is not part of the build. Lease ownership and the real thread pools are outside the simulation, and have their own tests.
+
+## Fourth review: the changes from 4fee845 to 58a0321
+
+This is a model-made review by an author who wrote none of the changes, except for its own three fixes, which have had no second review.
+It judged the changes to tests from b2143c6 on.
+
+**One hang.** `HeadReadGate` delayed a handle's new head reads behind a read that had been invalidated three times, but not its commits,
+which raise the handle's version too. With steady appends on a shared handle, a plan slower than a commit was repeated without end, and
+the handle's other head reads waited behind it with no timeout. Commits now wait at the gate as well. That is an exception to "reads never
+block commits", within one handle. The alternative, to deliver the older version, would weaken P2. The other two fixes are in
+[specification-review.md](specification-review.md).
+
+**No check is weaker.** The simulator's admin client now retries while one copy of a call is silent, which changes no rule or limit. The
+benchmark's digest queue is bounded, and runs the excess on the delivering thread, so every answered plan is still checked.
+
+## The checks at 58a0321
+
+All seeds but 44 were chosen before the first run. The model check, all 25 seeded bugs, simulation seeds 3,000,000 to 3,099,999, the
+connector fault test with seed 7, and the promise check with seeds 42, 43 and 44 passed.
+
+The promise check with seed 41 failed `PROGRESS`: one client exited with code 129, which is SIGHUP. The run had been started in the
+background, and its shell exited after 100 s.
+
+- The client was under the SIGSTOP fault, yet wrote to its history 3 s before the harness sent SIGCONT. Its last write was 100 s after
+  the start of the run.
+- Neither the product nor the harness sends SIGHUP or exits with that code.
+- With two `sleep` processes started in the same way, the stopped one died of SIGHUP when the shell exited, and the running one survived.
+
+So the cause was the way in which the run was started. The seed was not run again, and counts as failed. Seed 44 ran in the foreground.

@@ -106,3 +106,22 @@ Flink's job manager. The merge committed in 4 rounds. A later run with seed 2 re
 idle scheduling class, and all of its processes, ZooKeeper included, got almost no CPU for ten minutes. Both Flink
 clients then exited on the lost ZooKeeper connection. The host was out of memory at that time. With the same seed and commit
 (`4fee845`) on 10 free cores, all 152,908 rows were exact after 37 faults in 290 s, and the merge again took 4 rounds.
+
+With seed 7 at `58a0321`, on 12 cores, all 154,592 rows were exact after 30 faults in 270 s, among them two kills and one pause of the
+job manager. The merge took 4 rounds.
+
+## COUNT(DISTINCT constant)
+
+`SELECT count(DISTINCT 1)` returned the table's row count, and so did a distinct count of a view's constant column. Spark 4.1 translates
+the count of any literal to `CountStar` and drops `DISTINCT`, so a source cannot tell the two apart. A comparison of such queries with
+Spark's own Parquet source found it.
+
+| Option | Outcome |
+|---|---|
+| No pushdown | Not timed. A count would open every file. |
+| An optimizer rule, which sees `DISTINCT` | Not tried. It needs a SQL extension. |
+| Partial pushdown with one row | Still wrong, by reading: Spark completes it with `SUM(DISTINCT n)`. |
+| Chosen: partial pushdown with the rows 1, n - 1, n - 1 and 1 - n | The sum is n and the distinct sum is 1. Spark runs a job to add them. |
+
+On a local warehouse, with 4 threads at idle priority, the median of 40 warm counts was 52, 45 and 48 ms before, and 65, 78 and 75 ms
+after, in alternating runs. The comparison with the peers was not repeated.

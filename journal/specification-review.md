@@ -49,3 +49,31 @@ defaults could expire a table's 30 days after 7.
 | Any option overrides the property | One server's flag would still expire every table. |
 | The commit loop checks `retain` against the property | The loop has no trusted clock. |
 | Chosen: the property is the default and the minimum, and a server's option applies only without it | A pass that is running when the property grows still uses the old value. A dropped table has no property. |
+
+## Second review: the code from 90b0f17 to 58a0321
+
+This is a model-made review too, by a model that wrote none of that code. It adds the Iceberg REST catalog's endpoint, scan planning and
+type mapping; it did not read the export's manifests and leases. The sources were `parquet.thrift` (apache/parquet-format 24102ed), the
+REST catalog's OpenAPI file and the Java client's retry strategy (apache/iceberg 7f879b1136), and excerpts of the S3 developer guide and
+of Spark's translation of aggregates. The rest rests on the reviewer's knowledge. 36 queries with counts, limits and partition filters
+were compared with Spark's own Parquet source. Nothing ran against Amazon S3.
+
+| Area | Fixed mismatch | Effect | Test |
+|---|---|---|---|
+| Spark | `CountStar` also stands for `COUNT(DISTINCT constant)`. | A wrong answer: the row count instead of 1. See [spark-connector.md](spark-connector.md#countdistinct-constant). | `ScanTest` |
+| S3 | The guide calls a quiet DeleteObjects response without failures empty, and Alibaba's OSS documents one without a body. | On such a service, every deletion would have been reported as failed. | `S3FailureTest` |
+
+| Area | Read without finding a mismatch |
+|---|---|
+| S3 | Per-key errors in quiet mode; `EncodingType` read once for each page; a timed-out request stays a failure of unknown outcome |
+| Parquet | Levels outside the compressed part of a version 2 page; the default of `is_compressed`; the offset of the dictionary page; one column index entry for each data page; pages that start at a row wherever there is an offset index; a chunk's list of encodings |
+| Spark | A limit or an aggregate is offered only with no predicate left; limits with offsets; predicates that partitions decide, with nulls; a count as part of the read set; write targets ignore `max-staleness` |
+| Iceberg REST | `status` and `plan-id` of a completed plan; opaque plan tasks; residual filters; conservative filter conversion; `Retry-After` on a 503, without which the Java client does not repeat a POST |
+| gRPC, Flink | No new assumption. The code has only renames, lazy channels and the option `direct-fallback`. |
+
+Left as it is:
+
+- A plan binds its filter to the schema of the requested snapshot, whatever `use-snapshot-schema` says. A load has one snapshot, so the two
+  schemas differ only for a client that keeps a snapshot id across loads.
+- A plan ignores `select` and `stats-fields`, and returns all statistics.
+- The check of imported values refuses an index page, and LZ4 without Hadoop's framing, instead of reading them.
