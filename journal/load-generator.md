@@ -50,8 +50,8 @@ A wrong guess for the last one was the standby's polling: a higher threshold for
 
 | Target | Bottleneck and attempts |
 |---|---|
-| Ten times the load: processor time while the merges commit, and their effect on append p99 | [ten-times-load.md](ten-times-load.md) |
-| Aligned bursts of 3,000 commits: the calls take 65 ms to arrive | [commit-latency.md](commit-latency.md) |
+| Ten times the load: the slowest merges, and deleting 10 million files in a minute | [ten-times-load.md](ten-times-load.md) |
+| Aligned bursts of 3,000 commits: about 70 ms of processor work beside a PUT of 870 KB, and the first burst's batch lookups | [commit-latency.md](commit-latency.md) |
 | Plans on more than four servers | [plan-path.md](plan-path.md) |
 | The backlog of an outage | [failover.md](failover.md) |
 | A new process without a class data archive | [cold-start.md](cold-start.md) |

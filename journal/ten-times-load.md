@@ -109,6 +109,9 @@ The urgent executor's gain is within the noise of these runs.
 
 - **The slowest merges** fall between 232 and 240 s, when the restarted server loads and indexes 60 million files with six to eight cores.
   Plain PUTs to the one storage node then take up to twice their usual time too.
+- **Cleanup** has 60 s, with a 5 s outage, for 10 million files, and the one storage node deletes at most about 290,000 a second. On the
+  dedicated machine it finished in one run of three, the one that used the least processor time. That machine's speed varies too: the same
+  work took 3,925 to 4,585 processor seconds, and append p99, merge times and the deleted share all follow that figure.
 - **A merge's median** of 530 ms is, by estimate, 325 ms of storage requests (the slowest of seven PUTs, the slowest of seven GETs, and the
   commit) and 175 ms of processor time, of which no step takes more than 35.
 
