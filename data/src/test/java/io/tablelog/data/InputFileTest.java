@@ -10,6 +10,7 @@ import com.google.common.primitives.Bytes;
 import io.tablelog.client.Table;
 import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -55,6 +56,8 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("unicode.txt", "\ufeff" + semicolons.replace(';', '\t'), "UTF-16LE"),
         Arguments.of("spaces.csv", CSV.replace(",", ", ").replace("a, b", "a,b"), "UTF-8"),
         Arguments.of("blank.csv", CSV.replace("\n", "\n\n"), "UTF-8"),
+        Arguments.of("leading.csv", "\n\n" + CSV, "UTF-8"),
+        Arguments.of("leading-crlf.csv", ("\ufeff\n" + CSV).replace("\n", "\r\n"), "UTF-8"),
         Arguments.of("trailing.csv", CSV.replace("\n", ",\n"), "UTF-8"),
         Arguments.of(
             "order.csv",
@@ -82,6 +85,7 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("a.csv", "id,seen\n1,01/02/2024\n", "expected YYYY-MM-DD"),
         Arguments.of("a.csv", "id,seen\n1,2024-01-01 00:00:00.0000001\n", "column 'seen'"),
         Arguments.of("a.csv", "id,tag\n1,a\n2,b,c\n3,d,e\n4,f,g\n", "Line: 3"),
+        Arguments.of("a.csv", "id,seen\n1,2024-01-01 00:00:00+05:99\n", "column 'seen'"),
         Arguments.of("a.csv", "id,tag\n1,a\n2\n", "Line: 3"),
         Arguments.of("a.csv", "id,tag\n1,\"a\n2,b\n", "quote"),
         Arguments.of("a.csv", "id,tag\n1,\"a \\\"b\\\" c\"\n", "quote"),
@@ -171,6 +175,42 @@ class InputFileTest extends WarehouseTest {
             engine.appendRows(table, RowSource.ofFiles(List.of(path), options))
                 ::commitWithoutBatchId)
         .hasMessageContainingAll("row 2", "'%d/%m/%Y'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          %d/%m/%Y | infinity |
+          %d/%m/%y | epoch |
+          %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 BST |
+          %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 UTC | 2024-07-01 12:00:00+00
+          %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 Europe/London | 2024-07-01 11:00:00+00
+          %Y-%m-%d %S.%n%z | 2024-07-01 00.000001000-01 | 2024-07-01 01:00:00.000001+00
+          %y-%m-%d %S.%n%z | 24-07-01 00.000000001-01 |
+          """)
+  void parsesTimestampFormatOnlyWithoutGuessing(String format, String text, String expected)
+      throws IOException {
+    InputOptions options = new InputOptions("", "", "", "", "", format, 0, false);
+    RowSource source = RowSource.ofFiles(List.of(writeFile("a.csv", "v\n" + text)), options);
+    Job job = engine.appendRows(createTable("v timestamp"), source);
+    if (expected == null) {
+      assertThatThrownBy(job::commitWithoutBatchId).hasMessageContainingAll("row 1", format);
+    } else {
+      job.commitWithoutBatchId();
+      assertThat(readTable()).containsExactly(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"title\ndate\n\n", "\"two\nlines\",\n\n"})
+  void skipsTitleAndBlankLinesAboveHeader(String title) throws IOException {
+    InputOptions options = new InputOptions("", "", "", "", "", "", 2, false);
+    RowSource source =
+        RowSource.ofFiles(List.of(writeFile("a.csv", title + "a,b\nx,y\n")), options);
+    engine.appendRows(createTable("a string, b string"), source).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("x|y");
   }
 
   @Test

@@ -15,9 +15,12 @@ import io.tablelog.data.sql.Condition;
 import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.ProgressListener;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TimeZone;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,7 @@ class QueryTest extends WarehouseTest {
           3 | SELECT count(*) FROM t, query_table('t') WHERE t.id = 1
           3 | SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY id) AS id FROM t) WHERE id = 3
           3 | SELECT count(*) FROM (DESCRIBE t)
+          1 | SELECT count(*) FROM t WHERE id = 1 AND v <> true
           """)
   void returnsSameResultAsUnprunedTable(int expectedFileCount, String sql) throws Exception {
     appendRows(createTable("id int, v int", "id"), List.of(1, 10), List.of(2, 20), List.of(3, 30));
@@ -199,6 +203,28 @@ class QueryTest extends WarehouseTest {
     assertThat(result.getColumnNames()).containsExactly("i", "i_1");
     assertThat(result.readAllRows().stream().map(row -> row.get(0)).toList())
         .isEqualTo(LongStream.range(0, 300_000).map(i -> 299_999 - i).boxed().toList());
+  }
+
+  @Test
+  void returnsTimestampsRegardlessOfJvmTimeZone() {
+    // New York's clocks go back at this instant, and skip this local time.
+    Instant instant = Instant.parse("2024-11-03T06:00:00.000001Z");
+    LocalDateTime local = LocalDateTime.parse("2024-03-10T02:30:00");
+    List<Object> row =
+        createRow(instant, local, Map.of("a", List.of(local)), Map.of(instant, local), null);
+    appendRows(
+        createTable(
+            "i timestamp, l timestamp_ntz, s struct<a list<timestamp_ntz>>, m map<timestamp, timestamp_ntz>, n struct<a timestamp>"),
+        row);
+    TimeZone defaultZone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+    try {
+      assertThat(queryRows("FROM t")).containsExactly(row);
+      assertThat(queryRows("SELECT l::TIMESTAMP_S, l::TIMESTAMP_NS, i::TIMESTAMPTZ_NS FROM t"))
+          .containsExactly(List.of(local, local, instant));
+    } finally {
+      TimeZone.setDefault(defaultZone);
+    }
   }
 
   @Test

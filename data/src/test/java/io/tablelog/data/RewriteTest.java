@@ -201,6 +201,8 @@ class RewriteTest extends WarehouseTest {
         "true LIMIT 1",
         "true UNION SELECT 1",
         "count(*) > 0",
+        "concat(*COLUMNS(*)) LIKE '%0'",
+        "random() < 0.5",
         "id = 'x'"
       })
   void rejectsInvalidCondition(String condition) {

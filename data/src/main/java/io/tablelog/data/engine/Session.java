@@ -46,7 +46,10 @@ public final class Session implements AutoCloseable {
 
   /** Gives {@code now()} one value in all later statements, so that pruning agrees with rows. */
   public void freezeClock() {
-    executeSql("BEGIN TRANSACTION");
+    // Callers probe types with statements that may fail to bind, which must not end the
+    // transaction.
+    executeSql(
+        "BEGIN TRANSACTION; SET current_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE'");
   }
 
   public void executeSql(String sql) {

@@ -1,6 +1,7 @@
 package io.tablelog.data.input;
 
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,5 +30,5 @@ record InputFile(String label, Path path, Layout layout) {
   }
 
   /** A column of the input, with an empty name if its header is blank. */
-  record Column(String name, String expression, InputType type) {}
+  record Column(String name, String expression, ValueType type) {}
 }

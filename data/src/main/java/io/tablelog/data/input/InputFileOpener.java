@@ -9,6 +9,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import io.tablelog.jobs.parquet.FileRanges;
 import io.tablelog.jobs.parquet.ParquetFooter;
 import io.tablelog.jobs.parquet.ValueChecks;
@@ -88,7 +89,7 @@ final class InputFileOpener {
                     new InputFile.Column(
                         name,
                         Sql.formatParquetColumn(columns.size(), misleadingIndexes),
-                        InputType.parseName(session, type))));
+                        ValueType.parseName(session, type))));
     return new InputFile.Layout(
         "FROM read_parquet(",
         reader + " AS f(" + Sql.formatPositionalNames(columns.size()) + ")",
@@ -99,22 +100,21 @@ final class InputFileOpener {
 
   private InputFile.Layout describeCsv(Path path) {
     checkArgument(path.toFile().length() > 0, "the file is empty; expected a header");
-    // Only the delimiter is detected: a guessed comment character or header line would drop rows.
-    String dialect =
-        "quote = '\"', escape = '\"', comment = '', skip = " + options.skippedLineCount();
-    String paths = Sql.formatPaths(List.of(path));
-    String lenient =
-        dialect
-            + ", header = false, all_varchar = true, ignore_errors = true, sample_size = 2048"
-            + (options.delimiter().isEmpty() ? "" : ", delim = " + quoteText(options.delimiter()));
+    int skippedLineCount = options.skippedLineCount();
     String delimiter =
         session
-            .queryTexts("SELECT Delimiter FROM sniff_csv(%s[1], %s)".formatted(paths, lenient))
+            .queryTexts(
+                "SELECT Delimiter FROM sniff_csv(%s[1], %s)"
+                    .formatted(
+                        Sql.formatPaths(List.of(path)), formatLenientDialect(skippedLineCount)))
             .get(0);
-    List<String> header =
-        session.queryTexts(
-            "SELECT coalesce(unnest([*COLUMNS(*)]), '') FROM (FROM read_csv(%s, %s, hive_partitioning = false) LIMIT 1)"
-                .formatted(paths, lenient));
+    List<String> header = readHeader(path, skippedLineCount);
+    // The reader would take a blank line for the header, and the header for a row. The comparison
+    // is needed because DuckDB counts a quoted field with line breaks as one skipped line.
+    int blankLineCount = TextFiles.countBlankLines(path, skippedLineCount);
+    if (blankLineCount > 0 && readHeader(path, skippedLineCount + blankLineCount).equals(header)) {
+      skippedLineCount += blankLineCount;
+    }
     checkArgument(!header.isEmpty(), "the header is missing");
     checkArgument(
         header.size() > 1
@@ -143,13 +143,33 @@ final class InputFileOpener {
               : "nullif(" + field + ", " + quoteText(options.nullText()) + ")";
       columns.add(
           new InputFile.Column(
-              schema.findField(name).isPresent() ? name : name.strip(), value, InputType.TEXT));
+              schema.findField(name).isPresent() ? name : name.strip(), value, ValueType.TEXT));
     }
     String names = Sql.formatPositionalNames(columns.size());
     String reader =
         ", %s, header = true, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false)"
-            .formatted(dialect, quoteText(delimiter), names.replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
+            .formatted(
+                formatDialect(skippedLineCount),
+                quoteText(delimiter),
+                names.replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
     return new InputFile.Layout("FROM read_csv(", reader, columns, filter, options);
+  }
+
+  /** Only the delimiter is detected: a guessed comment character or header line would drop rows. */
+  private static String formatDialect(int skippedLineCount) {
+    return "quote = '\"', escape = '\"', comment = '', skip = " + skippedLineCount;
+  }
+
+  private String formatLenientDialect(int skippedLineCount) {
+    return formatDialect(skippedLineCount)
+        + ", header = false, all_varchar = true, ignore_errors = true, sample_size = 2048"
+        + (options.delimiter().isEmpty() ? "" : ", delim = " + quoteText(options.delimiter()));
+  }
+
+  private List<String> readHeader(Path path, int skippedLineCount) {
+    return session.queryTexts(
+        "SELECT coalesce(unnest([*COLUMNS(*)]), '') FROM (FROM read_csv(%s, %s, hive_partitioning = false) LIMIT 1)"
+            .formatted(Sql.formatPaths(List.of(path)), formatLenientDialect(skippedLineCount)));
   }
 
   private boolean startsWithColumnAndDelimiter(String line) {

@@ -9,6 +9,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -190,7 +191,7 @@ public final class InputRows {
             file.label(),
             column.name(),
             schema.getFields().stream().map(Field::name).toList(),
-            column.type().equals(InputType.TEXT)
+            column.type().equals(ValueType.TEXT)
                 ? ". The first line after the skipped lines must be the header"
                 : "");
         checkArgument(

@@ -5,6 +5,7 @@ import static io.tablelog.data.engine.Sql.quoteText;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ final class JsonSyntax {
         (key, members) ->
             columns.add(
                 new InputFile.Column(
-                    key, "coalesce(" + String.join(", ", members) + ")", InputType.JSON)));
+                    key, "coalesce(" + String.join(", ", members) + ")", ValueType.JSON)));
     String pointers =
         Sql.joinItems(keys, key -> quoteText("/" + key.replace("~", "~0").replace("/", "~1")));
     return new InputFile.Layout(

@@ -6,6 +6,7 @@ import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 
 /**
  * Writes expressions that convert a scalar to a column's type, and are NULL if that would change
@@ -15,7 +16,7 @@ final class ScalarConversions {
   private static final String DATE = "[0-9]{4}[-/][0-9]{1,2}[-/][0-9]{1,2}";
   private static final String DATE_TIME =
       DATE + "([ T][0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]{1,6}0*)?)?)?";
-  private static final String ZONE = "(Z| UTC|[-+][0-9]{2}(:?[0-9]{2})?)";
+  private static final String ZONE = "(Z| UTC|[-+][01][0-9](:?[0-5][0-9])?)";
 
   private ScalarConversions() {}
 
@@ -57,9 +58,8 @@ final class ScalarConversions {
   private static String parseTimestamp(String text, Type type, String format) {
     if (!format.isEmpty()) {
       String parsedType =
-          format.matches(".*%[zZ].*")
-              ? "TIMESTAMP WITH TIME ZONE"
-              : format.contains("%n") ? "TIMESTAMP_NS" : "TIMESTAMP";
+          (format.matches(".*%[zZ].*") ? "TIMESTAMPTZ" : "TIMESTAMP")
+              + (format.contains("%n") ? "_NS" : "");
       return convertValue(formatStrptime(text, format), parsedType, type);
     }
     String local = formatTryCast(text, "TIMESTAMP");
@@ -82,7 +82,7 @@ final class ScalarConversions {
     String target = Sql.formatType(type);
     String cast = formatTryCast(value, target);
     String reversible = formatTryCast(cast, source) + " = " + value;
-    if (source.equals(InputType.INT96)) {
+    if (source.equals(ValueType.INT96)) {
       String time = "CAST(" + value + "['time'] AS TIME)";
       String timestamp =
           keepIf(
@@ -156,12 +156,19 @@ final class ScalarConversions {
 
   private static String formatStrptime(String text, String format) {
     String parsed = "try_strptime(" + text + ", " + quoteText(format) + ")";
-    // DuckDB's %Y also takes the "24" of 01/02/24, as the year 24.
-    return format.contains("%Y")
-        ? keepIf(
-            "year(%1$s) >= 1000 OR contains(%2$s, lpad(CAST(year(%1$s) AS VARCHAR), 4, '0'))"
-                .formatted(parsed, text),
-            parsed)
-        : parsed;
+    // With any format, DuckDB reads these words as 1900-01-01.
+    String valid = "NOT " + formatMatch(text, "(?i)\\s*(-?infinity|epoch)\\s*");
+    if (format.contains("%Y")) {
+      String micros = format.contains("%n") ? formatTryCast(parsed, "TIMESTAMPTZ") : parsed;
+      // DuckDB's %Y also takes the "24" of 01/02/24, as the year 24.
+      valid +=
+          " AND (%1$s >= 1000 OR contains(%2$s, lpad(CAST(%1$s AS VARCHAR), 4, '0')))"
+              .formatted("year(" + micros + ")", text);
+    }
+    if (format.contains("%Z")) {
+      // DuckDB takes BST for Bangladesh, and applies daylight saving time to PST.
+      valid += " AND " + formatMatch(text, ".*(UTC|GMT|[A-Za-z]/[A-Za-z]).*");
+    }
+    return keepIf(valid, parsed);
   }
 }

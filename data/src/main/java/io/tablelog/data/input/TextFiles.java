@@ -12,9 +12,11 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -58,6 +60,16 @@ final class TextFiles {
     } catch (EOFException | ZipException | ZstdIOException e) {
       throw new IllegalArgumentException(
           "%s is truncated, or is not a valid .%s file: %s".formatted(path, extension, e), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
+    }
+  }
+
+  /** Counts the consecutive empty lines that follow the first {@code skippedLineCount} lines. */
+  static int countBlankLines(Path path, int skippedLineCount) {
+    // Latin-1 decodes any bytes, which leaves it to DuckDB to locate invalid UTF-8.
+    try (Stream<String> lines = Files.lines(path, StandardCharsets.ISO_8859_1)) {
+      return (int) lines.skip(skippedLineCount).takeWhile(String::isEmpty).count();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
     }

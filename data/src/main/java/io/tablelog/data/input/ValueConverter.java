@@ -14,6 +14,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class ValueConverter {
         .formatted(rowNumber, String.join(", ", Lists.asList(quoteText(message), moreExpressions)));
   }
 
-  String convertField(String value, InputType source, Field field, String path) {
+  String convertField(String value, ValueType source, Field field, String path) {
     Type type = field.type();
     String converted = Sql.formatCast(convertOrNull(value, source, field, path), type);
     String present = formatPresence(value, source, type);
@@ -48,7 +49,7 @@ final class ValueConverter {
             ", column '" + path + "': ",
             "left(%s, %s)"
                 .formatted(
-                    source.equals(InputType.TEXT)
+                    source.equals(ValueType.TEXT)
                         ? "'''' || " + value + " || ''''"
                         : "CAST(" + value + " AS VARCHAR)",
                     MAX_QUOTED_LENGTH),
@@ -68,17 +69,17 @@ final class ValueConverter {
         .formatted(converted, present, invalid, missing);
   }
 
-  private static String formatPresence(String value, InputType source, Type type) {
-    if (source.equals(InputType.JSON)) {
+  private static String formatPresence(String value, ValueType source, Type type) {
+    if (source.equals(ValueType.JSON)) {
       return "CAST(" + value + " AS VARCHAR) <> 'null'";
     }
-    return source.equals(InputType.TEXT) && type != PrimitiveType.STRING
+    return source.equals(ValueType.TEXT) && type != PrimitiveType.STRING
         ? "trim(" + value + ") <> ''"
         : value + " IS NOT NULL";
   }
 
-  private String describeMismatch(InputType source, Type type) {
-    boolean textual = source.equals(InputType.TEXT) || source.equals(InputType.JSON);
+  private String describeMismatch(ValueType source, Type type) {
+    boolean textual = source.equals(ValueType.TEXT) || source.equals(ValueType.JSON);
     String message =
         (textual ? "" : " (" + source.name() + ")")
             + " cannot be stored as "
@@ -90,7 +91,11 @@ final class ValueConverter {
             ? options.dateFormat()
             : timestamp ? options.timestampFormat() : "";
     if (textual && !format.isEmpty()) {
-      return message + "; expected the strptime format '" + format + "'";
+      return message
+          + "; expected the strptime format '"
+          + format
+          + "'"
+          + (format.contains("%Z") ? ", with UTC or a name such as Europe/London for %Z" : "");
     }
     if (textual && type == PrimitiveType.DATE) {
       return message + "; expected YYYY-MM-DD, unless a date format is set";
@@ -102,26 +107,26 @@ final class ValueConverter {
           + ", unless a timestamp format is set";
     }
     boolean fractional = type.isFloatingPoint() || type instanceof DecimalType;
-    return source.equals(InputType.TEXT) && fractional
+    return source.equals(ValueType.TEXT) && fractional
         ? message + "; expected no digit grouping, and a decimal point unless decimal comma is set"
         : message;
   }
 
-  private String convertOrNull(String value, InputType source, Field field, String path) {
+  private String convertOrNull(String value, ValueType source, Field field, String path) {
     Type type = field.type();
-    if (source.equals(InputType.JSON)) {
+    if (source.equals(ValueType.JSON)) {
       return type.isNested()
           ? convertJsonContainer(value, field, path)
           : convertJsonScalar(value, type);
     }
-    if (source.equals(InputType.TEXT) && type.isNested()) {
+    if (source.equals(ValueType.TEXT) && type.isNested()) {
       return convertJsonContainer(
           keepIf("json_valid(" + value + ")", JsonSyntax.quoteLongNumbers(value, List.of(field))),
           field,
           path);
     }
     boolean keepsSpaces = type == PrimitiveType.STRING || type == PrimitiveType.BINARY;
-    if (source.equals(InputType.TEXT)
+    if (source.equals(ValueType.TEXT)
         || (source.name().equals("VARCHAR") && !keepsSpaces && !type.isNested())) {
       String parsed = ScalarConversions.parseText(value, type, options);
       // Trimming copies the text, so it is done only for the values that need it.
@@ -157,14 +162,14 @@ final class ValueConverter {
           transformList(
               "json_extract(" + value + ", '$[*]')",
               item,
-              convertChild(item, InputType.JSON, list.element(), path));
+              convertChild(item, ValueType.JSON, list.element(), path));
     } else if (field.type() instanceof MapType map) {
       converted =
           "map(%s, %s)"
               .formatted(
-                  transformList(keys, item, convertChild(item, InputType.TEXT, map.key(), path)),
+                  transformList(keys, item, convertChild(item, ValueType.TEXT, map.key(), path)),
                   transformList(
-                      members, item, convertChild(item, InputType.JSON, map.value(), path)));
+                      members, item, convertChild(item, ValueType.JSON, map.value(), path)));
     } else {
       String lowerKeys = transformList(keys, item, "lower(" + item + ")");
       List<Field> children = field.type().getChildren();
@@ -181,20 +186,20 @@ final class ValueConverter {
                   convertChild(
                       "%s[list_position(%s, lower(%s))]"
                           .formatted(members, lowerKeys, quoteText(child.name())),
-                      InputType.JSON,
+                      ValueType.JSON,
                       child,
                       path));
     }
     return transformList("[" + json + "]", value, keepIf(valid, converted)) + "[1]";
   }
 
-  private String convertContainer(String value, InputType source, Field field, String path) {
+  private String convertContainer(String value, ValueType source, Field field, String path) {
     String item = "e" + field.id();
-    if (field.type() instanceof ListType list && source.name().equals(InputType.LIST)) {
+    if (field.type() instanceof ListType list && source.name().equals(ValueType.LIST)) {
       return transformList(
           value, item, convertChild(item, source.getChild("element"), list.element(), path));
     }
-    if (field.type() instanceof MapType map && source.name().equals(InputType.MAP)) {
+    if (field.type() instanceof MapType map && source.name().equals(ValueType.MAP)) {
       String entry =
           "struct_pack(k := %s, v := %s)"
               .formatted(
@@ -202,7 +207,7 @@ final class ValueConverter {
                   convertChild(item + "['value']", source.getChild("value"), map.value(), path));
       return "map_from_entries(" + transformList("map_entries(" + value + ")", item, entry) + ")";
     }
-    if (!(field.type() instanceof StructType struct) || !source.name().equals(InputType.STRUCT)) {
+    if (!(field.type() instanceof StructType struct) || !source.name().equals(ValueType.STRUCT)) {
       return "NULL";
     }
     Map<Field, String> sourceNames = new HashMap<>();
@@ -218,7 +223,7 @@ final class ValueConverter {
             member -> {
               String name = sourceNames.get(member);
               return name == null
-                  ? convertChild("CAST(NULL AS JSON)", InputType.JSON, member, path)
+                  ? convertChild("CAST(NULL AS JSON)", ValueType.JSON, member, path)
                   : convertChild(
                       "struct_extract(%s, %s)".formatted(value, quoteText(name)),
                       source.getChild(name),
@@ -227,7 +232,7 @@ final class ValueConverter {
             }));
   }
 
-  private String convertChild(String value, InputType source, Field child, String parentPath) {
+  private String convertChild(String value, ValueType source, Field child, String parentPath) {
     return convertField(value, source, child, parentPath + "." + child.name());
   }
 

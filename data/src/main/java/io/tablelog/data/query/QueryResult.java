@@ -6,21 +6,14 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
-import java.sql.Array;
-import java.sql.Blob;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Timestamp;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.duckdb.DuckDBStruct;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +29,7 @@ public final class QueryResult implements Iterable<List<@Nullable Object>>, Auto
   private final Session session;
   private final List<Scan> scans;
   private final List<String> columnNames;
-  private final List<Boolean> localTimestampFlags;
+  private final List<ResultColumn> columns;
   private final long rowCount;
 
   /** The version of a table that the query reads, and how many of its files pruning left. */
@@ -51,11 +44,15 @@ public final class QueryResult implements Iterable<List<@Nullable Object>>, Auto
     this.scans = List.copyOf(scans);
     Map<String, String> types = session.describeQuery("FROM query(" + quoteText(sql) + ")");
     columnNames = List.copyOf(types.keySet());
-    localTimestampFlags =
-        types.values().stream().map(type -> type.matches("TIMESTAMP(_[MN]?S)?")).toList();
+    columns = types.values().stream().map(type -> new ResultColumn(session, type)).toList();
+    String expressions =
+        Sql.joinItems(
+            IntStream.range(0, columns.size()).boxed().toList(),
+            index -> columns.get(index).exportColumn("c" + index));
     session.executeSql(
-        "CREATE TEMP TABLE %s AS FROM query(%s) AS q(%s)"
-            .formatted(TABLE, quoteText(sql), Sql.formatPositionalNames(types.size())));
+        "CREATE TEMP TABLE %1$s(%2$s) AS SELECT %3$s FROM query(%4$s) AS q(%2$s)"
+            .formatted(
+                TABLE, Sql.formatPositionalNames(types.size()), expressions, quoteText(sql)));
     session.executeSql("COMMIT");
     rowCount = Long.parseLong(session.queryTexts("SELECT count(*) FROM " + TABLE).get(0));
   }
@@ -94,47 +91,9 @@ public final class QueryResult implements Iterable<List<@Nullable Object>>, Auto
   private List<@Nullable Object> readRow(ResultSet resultSet) throws SQLException {
     List<@Nullable Object> row = new ArrayList<>(columnNames.size());
     for (int column = 1; column <= columnNames.size(); column++) {
-      // java.sql.Timestamp would pass through the JVM's time zone.
-      row.add(
-          localTimestampFlags.get(column - 1)
-              ? resultSet.getObject(column, LocalDateTime.class)
-              : convertValue(resultSet.getObject(column)));
+      row.add(columns.get(column - 1).convertValue(resultSet.getObject(column)));
     }
     return row;
-  }
-
-  private static @Nullable Object convertValue(@Nullable Object value) throws SQLException {
-    if (value == null
-        || value instanceof Number
-        || value instanceof Boolean
-        || value instanceof LocalDate
-        || value instanceof LocalDateTime) {
-      return value;
-    }
-    if (value instanceof OffsetDateTime timestamp) {
-      return timestamp.toInstant();
-    }
-    if (value instanceof Timestamp timestamp) {
-      return timestamp.toLocalDateTime();
-    }
-    if (value instanceof Blob blob) {
-      return blob.length() == 0 ? new byte[0] : blob.getBytes(1, (int) blob.length());
-    }
-    if (value instanceof Array array) {
-      List<@Nullable Object> elements = new ArrayList<>();
-      for (Object element : (Object[]) array.getArray()) {
-        elements.add(convertValue(element));
-      }
-      return elements;
-    }
-    if ((value instanceof DuckDBStruct struct ? struct.getMap() : value) instanceof Map<?, ?> map) {
-      Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
-      for (Map.Entry<?, ?> entry : map.entrySet()) {
-        entries.put(convertValue(entry.getKey()), convertValue(entry.getValue()));
-      }
-      return entries;
-    }
-    return value.toString();
   }
 
   @Override

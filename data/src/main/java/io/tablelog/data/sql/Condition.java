@@ -12,6 +12,7 @@ import io.tablelog.data.engine.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -22,13 +23,18 @@ import java.util.function.Function;
  * @param subset matches only rows that the condition matches
  */
 public record Condition(String sql, Predicate superset, Predicate subset) {
+  private static final Set<String> RANDOM_FUNCTIONS =
+      Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
+
   /**
    * Parses and type-checks {@code text}.
    *
-   * @throws IllegalArgumentException if it is not a boolean expression over {@code schema}
+   * @throws IllegalArgumentException if it is not a deterministic boolean expression over {@code
+   *     schema}
    */
   public static Condition parseText(Session session, Schema schema, String text) {
     JsonNode tree = SqlParser.parseCondition(session, text);
+    checkDependsOnlyOnRow(tree, false);
     // The newline ends a trailing comment.
     String sql = "(" + text + "\n)";
     Map<String, String> types =
@@ -52,5 +58,18 @@ public record Condition(String sql, Predicate superset, Predicate subset) {
             .translateCondition(tree),
         new ConditionTranslator(constants, resolver, Predicates.alwaysFalse())
             .translateCondition(tree));
+  }
+
+  /** A job evaluates the condition twice for a row, beside columns that the table does not have. */
+  private static void checkDependsOnlyOnRow(JsonNode node, boolean inSubquery) {
+    checkArgument(
+        inSubquery || !node.path("class").asText().equals("STAR"),
+        "A condition cannot use * or COLUMNS(...); name each column");
+    String function = node.path("function_name").asText();
+    checkArgument(
+        !RANDOM_FUNCTIONS.contains(function),
+        "A condition cannot call the random function %s(); select a sample with hash(column)",
+        function);
+    node.forEach(child -> checkDependsOnlyOnRow(child, inSubquery || node.has("from_table")));
   }
 }
