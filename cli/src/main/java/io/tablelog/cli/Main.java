@@ -1,5 +1,6 @@
 package io.tablelog.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tablelog.cli.cluster.ClusterCommand;
@@ -158,8 +159,9 @@ public final class Main implements Invocation {
         .setExecutionExceptionHandler(
             (failure, command, result) -> ErrorReporter.reportFailure(root, failure));
     try {
+      arguments.forEach(Main::checkArgumentIsDecoded);
       return commandLine.execute(expandHelp(arguments).toArray(String[]::new));
-    } catch (OutOfMemoryError | StackOverflowError e) {
+    } catch (IllegalArgumentException | OutOfMemoryError | StackOverflowError e) {
       return ErrorReporter.reportFailure(root, e);
     }
   }
@@ -172,6 +174,15 @@ public final class Main implements Invocation {
   @Override
   public Console getConsole() {
     return console;
+  }
+
+  /** The JVM replaces bytes that it cannot decode, which would change a condition or a name. */
+  private static void checkArgumentIsDecoded(String argument) {
+    checkArgument(
+        argument.indexOf('\uFFFD') < 0,
+        "Argument '%s' is not valid in the locale's encoding, %s. Pass UTF-8 and set LC_ALL=C.UTF-8; for the character U+FFFD itself, write chr(65533) in SQL",
+        argument,
+        System.getProperty("native.encoding"));
   }
 
   /** Building a command's model is slow, so commands that no argument names are omitted. */

@@ -56,6 +56,12 @@ class UsageTest {
   }
 
   @Test
+  void refusesArgumentThatJvmCouldNotDecode() {
+    assertThat(runner.runFailure(2, "delete", "t", "--where", "tag <> 'caf\uFFFD\uFFFD'"))
+        .contains("LC_ALL=C.UTF-8");
+  }
+
+  @Test
   void acceptsGlobalOptionsBeforeAndAfterSubcommand() {
     runner.runText("--warehouse", directory.toString(), "create", "tables", "--schema", "id int");
     assertThat(runner.runText("--json", "tables", "--warehouse=" + directory))
