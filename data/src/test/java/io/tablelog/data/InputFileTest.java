@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -211,6 +213,23 @@ class InputFileTest extends WarehouseTest {
         RowSource.ofFiles(List.of(writeFile("a.csv", title + "a,b\nx,y\n")), options);
     engine.appendRows(createTable("a string, b string"), source).commitWithoutBatchId();
     assertThat(readTable()).containsExactly("x|y");
+  }
+
+  @Test
+  void refusesUnterminatedQuoteInOneOfManyFiles() throws IOException {
+    // The quote lies beyond the sniffer's sample, and the files outnumber twice the threads.
+    List<Path> paths = new ArrayList<>(Collections.nCopies(9, writeFile("good.csv", "a,b\nx,y\n")));
+    paths.add(writeFile("bad.csv", "a,b\n" + "x,y\n".repeat(30_000) + "x,\"open\nu,v\n"));
+    Job job = engine.appendRows(createTable("a string, b string"), RowSource.ofFiles(paths));
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContainingAll("bad.csv", "quote");
+  }
+
+  @Test
+  void refusesLastLineThatExceedsReadBuffer() throws IOException {
+    Table table = createTable("a string, b string");
+    Path path =
+        writeFile("a.csv", "a,b\n" + "x,y\n".repeat(30_000) + "x," + "z".repeat(40 << 20) + "\n");
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("the last line");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tablelog.data.input;
 
+import com.google.common.collect.Lists;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import java.util.List;
  */
 record InputFile(String label, Path path, Layout layout) {
   /**
-   * How to read a file. Files with equal layouts are read by one scan.
+   * How to read a file. Files with equal layouts share one query.
    *
    * @param queryPrefix with the list of paths and {@code querySuffix}, a query for the raw rows
    * @param filter a condition that is false for blank rows
@@ -24,8 +25,16 @@ record InputFile(String label, Path path, Layout layout) {
       List<Column> columns,
       String filter,
       InputOptions options) {
+    static final String CSV_PREFIX = "FROM read_csv(";
+
     String selectRawRows(List<Path> paths) {
-      return queryPrefix + Sql.formatPaths(paths) + querySuffix;
+      // A scan of many CSV files reads each with DuckDB's serial reader, which drops the rest of a
+      // file after an unterminated quote without an error.
+      int filesPerScan = queryPrefix.equals(CSV_PREFIX) ? 1 : paths.size();
+      return Sql.unionQueries(
+          Lists.partition(paths, filesPerScan).stream()
+              .map(scanned -> queryPrefix + Sql.formatPaths(scanned) + querySuffix)
+              .toList());
     }
   }
 

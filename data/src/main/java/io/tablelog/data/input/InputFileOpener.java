@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 
 /** Determines the format, the dialect and the columns of an input file. */
 final class InputFileOpener {
+  private static final int MAX_CSV_RECORD_BYTE_COUNT = 2_000_000;
 
   private final Session session;
   private final Schema schema;
@@ -100,6 +101,11 @@ final class InputFileOpener {
 
   private InputFile.Layout describeCsv(Path path) {
     checkArgument(path.toFile().length() > 0, "the file is empty; expected a header");
+    // DuckDB refuses any other long record, but can drop this one without an error.
+    checkArgument(
+        TextFiles.endsWithinLineLimit(path, MAX_CSV_RECORD_BYTE_COUNT),
+        "the last line has over %s bytes",
+        MAX_CSV_RECORD_BYTE_COUNT);
     int skippedLineCount = options.skippedLineCount();
     String delimiter =
         session
@@ -152,7 +158,7 @@ final class InputFileOpener {
                 formatDialect(skippedLineCount),
                 quoteText(delimiter),
                 names.replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
-    return new InputFile.Layout("FROM read_csv(", reader, columns, filter, options);
+    return new InputFile.Layout(InputFile.Layout.CSV_PREFIX, reader, columns, filter, options);
   }
 
   /** Only the delimiter is detected: a guessed comment character or header line would drop rows. */

@@ -113,6 +113,9 @@ public final class InputRows {
             .replaceAll("\\s*\n\\s*", "; ");
     if (cause.contains("Invalid unicode")) {
       cause += " Specify the file's encoding.";
+    } else if (cause.contains("Parallel CSV Reader")) {
+      cause =
+          "the CSV has a record over 2 MB, or a quoted field whose lines resemble rows; split the file, or convert it to Parquet or JSON Lines";
     } else if (cause.contains("when sniffing") || cause.contains("state machine")) {
       cause = "the CSV has an unbalanced quote, mixes LF and CRLF line endings, or is not text";
     }

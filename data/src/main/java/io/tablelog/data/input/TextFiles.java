@@ -2,6 +2,7 @@ package io.tablelog.data.input;
 
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import io.tablelog.data.engine.Session;
 import java.io.EOFException;
@@ -70,6 +71,20 @@ final class TextFiles {
     // Latin-1 decodes any bytes, which leaves it to DuckDB to locate invalid UTF-8.
     try (Stream<String> lines = Files.lines(path, StandardCharsets.ISO_8859_1)) {
       return (int) lines.skip(skippedLineCount).takeWhile(String::isEmpty).count();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
+    }
+  }
+
+  /** Returns whether the last non-empty line has at most {@code maxByteCount} bytes. */
+  static boolean endsWithinLineLimit(Path path, int maxByteCount) {
+    try (InputStream input = Files.newInputStream(path)) {
+      input.skipNBytes(Math.max(0, Files.size(path) - 2L * maxByteCount));
+      String tail =
+          CharMatcher.anyOf("\r\n")
+              .trimTrailingFrom(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1));
+      int lineStart = Math.max(tail.lastIndexOf('\n'), tail.lastIndexOf('\r')) + 1;
+      return tail.length() - lineStart <= maxByteCount;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
     }
