@@ -18,6 +18,8 @@ import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.types.DataType$;
+import org.apache.spark.sql.types.StructType;
 
 /** Converts Spark's CREATE and ALTER statements. What a table cannot represent is an error. */
 final class TableDefinitions {
@@ -74,8 +76,11 @@ final class TableDefinitions {
    * definition.
    */
   static boolean hasSameLayout(TableDefinition existing, TableDefinition replacement) {
-    return SparkSchemas.toSparkSchema(existing.getSchema().getFields())
-            .sameType(SparkSchemas.toSparkSchema(replacement.getSchema().getFields()))
+    StructType existingSchema = SparkSchemas.toSparkSchema(existing.getSchema().getFields());
+    StructType newSchema = SparkSchemas.toSparkSchema(replacement.getSchema().getFields());
+    // The columns of a query are always nullable, so only an added NOT NULL is a change.
+    return existingSchema.sameType(newSchema)
+        && DataType$.MODULE$.equalsIgnoreNameAndCompatibleNullability(existingSchema, newSchema)
         && Lists.transform(existing.getPartitionFields(), Field::name)
             .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
   }

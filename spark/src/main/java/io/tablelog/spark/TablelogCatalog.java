@@ -11,6 +11,7 @@ import io.tablelog.spark.session.Warehouse;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
+import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
 import org.apache.spark.sql.connector.catalog.ProcedureCatalog;
@@ -30,6 +32,7 @@ import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * The Spark catalog of one warehouse. Its tables are in the namespace "default", and its procedures
@@ -186,7 +189,7 @@ public final class TablelogCatalog
     checkArgument(
         TableDefinitions.hasSameLayout(
             head.getDefinition(), TableDefinitions.createDefinition(info)),
-        "Cannot atomically replace %s %s with other columns or partitioning; alter or drop it first",
+        "Cannot atomically replace %s %s with other columns, NOT NULL constraints or partitioning; alter or drop it first",
         qualifyName(identifier),
         head.getDefinition());
     return new StagedTablelogTable(qualifyName(identifier), head, () -> {});
@@ -198,8 +201,24 @@ public final class TablelogCatalog
     TableVersion head = loadHead(identifier);
     if (changes.length > 0) {
       head.table().alterTable(TableDefinitions.convertChanges(head.getDefinition(), changes));
+      refreshCachedData(identifier.name());
     }
     return loadTable(identifier);
+  }
+
+  /**
+   * Spark resolves a cached table to the version that it cached. It refreshes that version after
+   * its own writes, but not after a procedure or a schema change.
+   */
+  private void refreshCachedData(String tableName) {
+    SparkSession session = SparkSession.active();
+    session
+        .sharedState()
+        .cacheManager()
+        .recacheTableOrView(
+            session,
+            CollectionConverters.asScala(List.of(name, NAMESPACE, tableName)).toSeq(),
+            /* includeTimeTravel= */ false);
   }
 
   @Override
@@ -280,7 +299,7 @@ public final class TablelogCatalog
         name,
         PROCEDURE_NAMESPACE,
         identifier);
-    return Procedures.loadProcedure(identifier.name(), getWarehouse());
+    return Procedures.loadProcedure(identifier.name(), getWarehouse(), this::refreshCachedData);
   }
 
   @Override

@@ -141,4 +141,23 @@ class CatalogTest extends SparkFixture {
     runSql("DROP TABLE t");
     assertThat(spark.catalog().tableExists("t")).isFalse();
   }
+
+  @Test
+  void refreshesACachedTableAfterASchemaChange() {
+    runSql(
+        "CREATE TABLE t AS SELECT 1 AS id, 2 AS v",
+        "CACHE TABLE t",
+        "ALTER TABLE t ADD COLUMN added INT");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("1,2,null");
+    runSql("CACHE TABLE t", "ALTER TABLE t DROP COLUMN v", "ALTER TABLE t ADD COLUMN v INT");
+    assertThat(queryRows("SELECT id, v FROM t")).containsExactly("1,null");
+  }
+
+  @Test
+  void rejectsAReplacementThatAddsNotNull() {
+    runSql("CREATE TABLE t (id INT NOT NULL, v INT)", "REPLACE TABLE t AS SELECT 1 AS id, 2 AS v");
+    assertThatThrownBy(() -> runSql("REPLACE TABLE t (id INT NOT NULL, v INT NOT NULL)"))
+        .hasMessageContaining("Cannot atomically replace");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("1,2");
+  }
 }

@@ -131,4 +131,19 @@ class ProcedureTest extends SparkFixture {
         .containsExactlyInAnyOrder(
             "0,0,0,null,null", "1,1,1,a/b 1,null", "2,2,2,a/b 0,9", "3,3,3,a/b 1,null");
   }
+
+  @Test
+  void refreshesACachedTable() {
+    String location = directory.resolve("files").toString();
+    spark.sql("SELECT 9L AS id, 'd' AS p, 'new' AS v").write().partitionBy("p").parquet(location);
+    runSql(
+        "CACHE TABLE t",
+        "CREATE TEMPORARY VIEW changes AS SELECT 1 AS id, 'a' AS p, 'new' AS v",
+        MERGE.formatted("id"));
+    String query = "SELECT id FROM t WHERE v = 'new'";
+    assertThat(queryRows(query)).containsExactly("1");
+    runSql("CALL lake.system.import(table => 't', location => '" + location + "')");
+    assertThat(queryRows(query)).containsExactlyInAnyOrder("1", "9");
+    assertThat(spark.catalog().isCached("t")).isTrue();
+  }
 }

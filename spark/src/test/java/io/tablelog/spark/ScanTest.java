@@ -242,4 +242,30 @@ class ScanTest extends SparkFixture {
     assertThat(queryRows("SELECT string(min(day)) FROM t")).containsExactly("1582-10-01");
     assertThat(queryRows("SELECT DISTINCT _file FROM t")).contains(location);
   }
+
+  @Test
+  void appliesEachRuntimeFilterToOneCopyOfASubquery() {
+    runSql(
+        "CREATE TABLE t PARTITIONED BY (p) AS SELECT id, id % 4 AS p FROM range(20000)",
+        "CREATE TABLE dimension AS SELECT id AS p, 'name' || id AS name FROM range(4)",
+        "SET spark.sql.optimizer.dynamicPartitionPruning.reuseBroadcastOnly=false");
+    Dataset<Row> query =
+        spark.sql(
+            """
+            SELECT p FROM (SELECT p FROM dimension WHERE name = 'name1'
+              UNION ALL SELECT p FROM dimension WHERE name = 'name2')
+            WHERE p IN (SELECT p FROM t)""");
+    assertThat(query.queryExecution().optimizedPlan().toString()).contains("dynamicpruning");
+    assertThat(formatRows(query)).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void matchesAPrefixThatInvalidUtf8Follows() {
+    runSql(
+        "CREATE TABLE t (id INT, s STRING) PARTITIONED BY (s)",
+        "INSERT INTO t VALUES (1, 'a'), (2, string(X'61FF')), (3, 'b'), (4, NULL)");
+    assertThat(queryRows("SELECT id FROM t WHERE s LIKE 'a%'")).containsExactlyInAnyOrder("1", "2");
+    runSql("DELETE FROM t WHERE s NOT LIKE 'a%'");
+    assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2", "4");
+  }
 }

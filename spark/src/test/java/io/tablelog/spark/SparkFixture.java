@@ -59,6 +59,7 @@ abstract class SparkFixture {
   /** Ends background writes before the directory is deleted. */
   @AfterEach
   void closeCatalogs() {
+    spark.catalog().clearCache();
     catalog.close();
 
     DriverResources.getCurrent().closeWarehouses();

@@ -61,6 +61,18 @@ class StreamingTest extends SparkFixture {
   }
 
   @Test
+  void finishesTheSnapshotAfterARestartWithAStartingVersion() throws Exception {
+    copyStream(Map.of("max-files-per-trigger", "2"));
+    deleteFromCheckpoint("offsets/1", "commits/1");
+    runStream(
+        spark.readStream().option("starting-version", "latest").table("input"),
+        "remainder",
+        "checkpoint",
+        Map.of());
+    assertThat(queryRows("SELECT id FROM remainder")).hasSize(1);
+  }
+
+  @Test
   void stopsAtChangedRowsUnlessToldToSkipThem() throws Exception {
     copyStream(Map.of("starting-version", "latest"));
     runSql(

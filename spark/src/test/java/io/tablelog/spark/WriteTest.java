@@ -204,4 +204,14 @@ class WriteTest extends SparkFixture {
         .hasStackTraceContaining("NOT_NULL_ASSERT_VIOLATION");
     assertRows("1,a,10", "2,a,20", "3,b,30", "4,null,40");
   }
+
+  @Test
+  void overwritesAPartitionWhoseValueIsInvalidUtf8() {
+    runSql(
+        "INSERT INTO t VALUES (5, string(X'FF'), 50), (6, string(X'EFBFBD'), 60)",
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic",
+        "INSERT OVERWRITE t VALUES (7, string(X'FF'), 70)");
+    assertThat(queryRows("SELECT id, hex(p) FROM t WHERE id > 4"))
+        .containsExactlyInAnyOrder("6,EFBFBD", "7,FF");
+  }
 }

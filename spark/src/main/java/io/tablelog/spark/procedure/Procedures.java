@@ -21,6 +21,7 @@ import io.tablelog.spark.read.FileTaskTable;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
@@ -63,7 +64,9 @@ public final class Procedures {
     return PROCEDURES.stream().map(SqlProcedure::name).toList();
   }
 
-  public static UnboundProcedure loadProcedure(String name, Warehouse warehouse) {
+  /** Returns a procedure that passes its table's name to {@code onTableChange} after each call. */
+  public static UnboundProcedure loadProcedure(
+      String name, Warehouse warehouse, Consumer<String> onTableChange) {
     return PROCEDURES.stream()
         .filter(procedure -> procedure.name().equalsIgnoreCase(name))
         .findFirst()
@@ -71,7 +74,7 @@ public final class Procedures {
             () ->
                 new IllegalArgumentException(
                     "Unknown procedure " + name + "; expected one of " + listNames()))
-        .attachWarehouse(warehouse);
+        .attachWarehouse(warehouse, onTableChange);
   }
 
   private static Result mergeRows(Warehouse warehouse, Arguments arguments) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
@@ -95,9 +96,16 @@ record SqlProcedure(
     return ObjectArrays.concat(parameters, batch, ProcedureParameter.class);
   }
 
-  UnboundProcedure attachWarehouse(Warehouse warehouse) {
+  UnboundProcedure attachWarehouse(Warehouse warehouse, Consumer<String> onTableChange) {
     return new Attached(
-        name, description, parameters, arguments -> body.apply(warehouse, arguments));
+        name,
+        description,
+        parameters,
+        arguments -> {
+          Result result = body.apply(warehouse, arguments);
+          onTableChange.accept(arguments.getText("table"));
+          return result;
+        });
   }
 
   private record Attached(

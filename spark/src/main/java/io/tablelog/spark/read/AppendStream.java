@@ -98,7 +98,7 @@ final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNo
     if (start.snapshotFileIndex != StreamOffset.COMPLETE) {
       long version = start.version == StreamOffset.UNSTARTED ? headVersion : start.version;
       long endIndex = start.snapshotFileIndex + fileLimit;
-      return endIndex >= listSnapshotFiles(version).size()
+      return endIndex >= listSnapshotFiles(start, version).size()
           ? createOffset(version)
           : new StreamOffset(incarnation, version, (int) endIndex);
     }
@@ -126,7 +126,7 @@ final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNo
     StreamOffset end = (StreamOffset) endOffset;
     List<DataFile> files = new ArrayList<>();
     if (start.snapshotFileIndex != StreamOffset.COMPLETE) {
-      List<DataFile> snapshot = listSnapshotFiles(end.version);
+      List<DataFile> snapshot = listSnapshotFiles(start, end.version);
       files.addAll(
           snapshot.subList(
               start.snapshotFileIndex,
@@ -164,8 +164,12 @@ final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNo
     return entry.kind() != HistoryEntry.Kind.COMPACTION;
   }
 
-  private List<DataFile> listSnapshotFiles(long version) {
-    if (startingVersion == null && snapshotVersion != version) {
+  /** A checkpoint inside the snapshot takes precedence over {@code starting-version}. */
+  private List<DataFile> listSnapshotFiles(StreamOffset start, long version) {
+    if (startingVersion != null && start.version == StreamOffset.UNSTARTED) {
+      return List.of();
+    }
+    if (snapshotVersion != version) {
       snapshotFiles =
           table.getSnapshotAt(version).scanFiles(Predicates.alwaysTrue()).stream()
               .sorted(Comparator.comparing(DataFile::getPath))

@@ -17,7 +17,7 @@ import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
-/** A scan of the files of one version that may match a predicate. Runtime filters narrow it. */
+/** A scan of the files of one version that may match a predicate. */
 public abstract class FileScan
     implements Scan, Batch, SupportsReportStatistics, SupportsRuntimeV2Filtering {
   private final TableVersion version;
@@ -49,7 +49,7 @@ public abstract class FileScan
     return predicate;
   }
 
-  /** Returns the files that remain after the runtime filters so far. */
+  /** Returns the planned files, without those that {@link #retainFiles} has removed. */
   public synchronized List<DataFile> getFiles() {
     if (files == null) {
       files = planFiles();
@@ -96,7 +96,11 @@ public abstract class FileScan
 
   @Override
   public InputPartition[] planInputPartitions() {
-    return FileTask.planTasks(getFiles(), createFactory().readsFiles());
+    return planTasks(getFiles());
+  }
+
+  InputPartition[] planTasks(List<DataFile> selectedFiles) {
+    return FileTask.planTasks(selectedFiles, createFactory().readsFiles());
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tablelog.spark.convert.SparkPredicates;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -27,6 +28,14 @@ public final class QueryScan extends FileScan {
   private final OptionalInt limit;
   private final Supplier<List<DataFile>> planner;
   private final List<Object> identity;
+
+  /**
+   * The files that passed the runtime filter that this thread has just applied. Spark copies a
+   * subquery to each branch of a union, so plan nodes with different runtime filters can share one
+   * scan. Each node calls {@link #filter} and then {@link #planInputPartitions} on one thread.
+   */
+  @SuppressWarnings("ThreadLocalUsage") // The value belongs to one scan, and is removed after use.
+  private final ThreadLocal<List<DataFile>> filteredFiles = new ThreadLocal<>();
 
   /**
    * Creates a scan of the files from {@code planner}.
@@ -58,9 +67,11 @@ public final class QueryScan extends FileScan {
 
   @Override
   public InputPartition[] planInputPartitions() {
+    List<DataFile> files = Objects.requireNonNullElseGet(filteredFiles.get(), this::getFiles);
+    filteredFiles.remove();
     return limit.isPresent()
-        ? new InputPartition[] {FileTask.ofFirstRows(getFiles(), limit.getAsInt())}
-        : super.planInputPartitions();
+        ? new InputPartition[] {FileTask.ofFirstRows(files, limit.getAsInt())}
+        : planTasks(files);
   }
 
   private static List<Filter> convertFilters(Schema schema, Predicate[] conjuncts) {
@@ -97,8 +108,8 @@ public final class QueryScan extends FileScan {
   @Override
   public void filter(Predicate[] conjuncts) {
     Schema schema = getVersion().getSchema();
-    retainFiles(
-        SparkPredicates.convertConservatively(schema, conjuncts).bindToSchema(schema)::mayMatch);
+    var bound = SparkPredicates.convertConservatively(schema, conjuncts).bindToSchema(schema);
+    filteredFiles.set(getFiles().stream().filter(bound::mayMatch).toList());
   }
 
   @Override

@@ -73,7 +73,7 @@ interface Replacement {
         conjuncts.add(
             value == null
                 ? Predicates.isNull(field.name())
-                : Predicates.equal(field.name(), value.toObject(field.type())));
+                : Predicates.equal(field.name(), value));
       }
       return Predicates.and(conjuncts);
     }
