@@ -2,6 +2,7 @@ package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Utf8;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
@@ -12,7 +13,11 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import java.lang.reflect.Array;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -145,14 +150,55 @@ final class RowConverter {
       return Value.of(type, value).toBigInteger();
     }
     return switch (primitive) {
-      case INT -> value instanceof Integer ? value : Value.of(type, value).toObject(type);
-      case BIGINT -> value instanceof Long ? value : Value.of(type, value).toObject(type);
-      case FLOAT -> value instanceof Float ? value : Value.of(type, value).toObject(type);
-      case DOUBLE -> value instanceof Double ? value : Value.of(type, value).toObject(type);
-      case STRING -> value instanceof String ? value : Value.of(type, value).toObject(type);
+      case INT -> value instanceof Integer ? value : convertNumber(primitive, value);
+      case BIGINT -> value instanceof Long ? value : convertNumber(primitive, value);
+      case FLOAT -> value instanceof Float ? value : convertNumber(primitive, value);
+      case DOUBLE -> value instanceof Double ? value : convertNumber(primitive, value);
+      case STRING -> convertString(value);
       case BOOLEAN, BINARY -> Value.of(type, value).toObject(type);
-      case DATE -> Math.toIntExact(Value.of(type, value).toLong());
-      case TIMESTAMP, TIMESTAMP_NTZ -> Value.of(type, value).toLong();
+      case DATE -> Math.toIntExact(convertTemporal(type, value, LocalDate.class));
+      case TIMESTAMP -> convertTemporal(type, value, Instant.class);
+      case TIMESTAMP_NTZ -> convertTemporal(type, value, LocalDateTime.class);
     };
+  }
+
+  /** {@link Value#of} alone would round to floating point, and drop the sign of a zero. */
+  private static Object convertNumber(PrimitiveType type, Object value) {
+    if (type == PrimitiveType.DOUBLE && value instanceof Float number) {
+      return number.doubleValue();
+    }
+    Number converted = (Number) Value.of(type, value).toObject(type);
+    if (type == PrimitiveType.FLOAT && value instanceof Double number) {
+      return number.floatValue();
+    }
+    checkArgument(
+        toExactDecimal(converted).compareTo(toExactDecimal((Number) value)) == 0,
+        "%s would be rounded to %s",
+        value,
+        converted);
+    return converted;
+  }
+
+  private static BigDecimal toExactDecimal(Number number) {
+    return number instanceof Float || number instanceof Double
+        ? new BigDecimal(number.doubleValue())
+        : new BigDecimal(number.toString());
+  }
+
+  private static String convertString(Object value) {
+    checkArgument(value instanceof CharSequence, "expected a String");
+    String text = value.toString();
+    // This throws for an unpaired surrogate, which the UTF-8 encoder would replace with '?'.
+    int unused = Utf8.encodedLength(text);
+    return text;
+  }
+
+  /** Other classes would require an assumed time zone or unit. */
+  private static long convertTemporal(Type type, Object value, Class<?> expectedClass) {
+    checkArgument(
+        expectedClass.isInstance(value),
+        "expected %s. In Flink SQL, declare timestamp as TIMESTAMP_LTZ and timestamp_ntz as TIMESTAMP",
+        expectedClass.getName());
+    return Value.of(type, value).toLong();
   }
 }

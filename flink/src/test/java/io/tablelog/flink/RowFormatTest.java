@@ -115,4 +115,37 @@ class RowFormatTest extends FlinkFixture {
                     .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContaining(message));
   }
+
+  @Test
+  void rejectsValuesThatAConversionWouldChange() {
+    List.of(
+            Map.entry("float", 16_777_217),
+            Map.entry("float", 0.1),
+            Map.entry("double", (1L << 53) + 1),
+            Map.entry("double", new BigDecimal("1e400")),
+            Map.entry("bigint", (float) (1L << 40)),
+            Map.entry("string", "\uD83D"),
+            Map.entry("date", 20260101),
+            Map.entry("timestamp", 1_767_225_600_000L),
+            Map.entry("timestamp", LocalDateTime.parse("2026-01-01T00:00")))
+        .forEach(
+            entry ->
+                assertThatThrownBy(
+                        () -> convertValue(entry.getKey(), entry.getValue()), "%s", entry)
+                    .hasMessageContaining("cannot hold"));
+  }
+
+  @Test
+  void convertsNumbersExactly() {
+    assertThat(convertValue("int", (byte) -1)).containsExactly(-1);
+    assertThat(convertValue("bigint", 3.0)).containsExactly(3L);
+    assertThat(convertValue("double", 1L << 53)).containsExactly(0x1p53);
+    assertThat(convertValue("double", -0.0f)).containsExactly(-0.0);
+    assertThat(convertValue("float", -0.0)).containsExactly(-0.0f);
+    assertThat(convertValue("float", Double.NaN)).containsExactly(Float.NaN);
+  }
+
+  private static Object[] convertValue(String type, Object value) {
+    return new RowConverter(TableDefinition.parseText("c " + type)).convertRow(Row.of(value));
+  }
 }
