@@ -77,8 +77,7 @@ final class RowConverter {
   private static @Nullable Object[] convertStruct(List<Field> fields, Row row) {
     @Nullable Object[] values = new Object[fields.size()];
     Set<String> names = row.getFieldNames(true);
-    // Types.ROW names the fields of positional rows f0, f1 and so on.
-    if (names == null || (names.contains("f0") && Field.findByName(fields, "f0").isEmpty())) {
+    if (names == null || (areDefaultNames(names) && Field.findByName(fields, "f0").isEmpty())) {
       checkArgument(
           row.getArity() == values.length,
           "A row has %s fields; expected %s",
@@ -96,6 +95,12 @@ final class RowConverter {
       values[index] = convertValue(fields.get(index), values[index]);
     }
     return values;
+  }
+
+  /** Types.ROW names the fields of positional rows f0, f1 and so on. */
+  private static boolean areDefaultNames(Set<String> names) {
+    return names.contains("f0")
+        && IntStream.range(1, names.size()).allMatch(index -> names.contains("f" + index));
   }
 
   /** Searches from {@code firstIndex}, which succeeds at once when a row has the table's order. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
+import org.apache.flink.types.RowUtils;
 import org.junit.jupiter.api.Test;
 
 class RowFormatTest extends FlinkFixture {
@@ -133,6 +134,21 @@ class RowFormatTest extends FlinkFixture {
                 assertThatThrownBy(
                         () -> convertValue(entry.getKey(), entry.getValue()), "%s", entry)
                     .hasMessageContaining("cannot hold"));
+  }
+
+  @Test
+  void matchesByPositionOnlyIfEveryFieldHasItsDefaultName() {
+    RowConverter converter = new RowConverter(TableDefinition.parseText("a int, b int"));
+    assertThat(converter.convertRow(createNamedRow("f0", "f1"))).containsExactly(1, 2);
+    assertThatThrownBy(() -> converter.convertRow(createNamedRow("b", "f0")))
+        .hasMessageContaining("unknown field 'f0'");
+  }
+
+  private static Row createNamedRow(String firstName, String secondName) {
+    return RowUtils.createRowWithNamedPositions(
+        RowKind.INSERT,
+        new Object[] {1, 2},
+        new LinkedHashMap<>(Map.of(firstName, 0, secondName, 1)));
   }
 
   @Test
