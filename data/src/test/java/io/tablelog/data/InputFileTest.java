@@ -232,6 +232,19 @@ class InputFileTest extends WarehouseTest {
     assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("the last line");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n"})
+  void readsLargeCsvWithMultilineFieldsOnlyIfItIsComplete(String lineBreak) throws IOException {
+    Table table = createTable("a string, b string");
+    String text =
+        "a,b" + lineBreak + ("\"" + "x,y\n".repeat(100) + "\",z" + lineBreak).repeat(30_000);
+    assertThatThrownBy(() -> appendFile(table, writeFile("a.csv", text + "x,\"open")))
+        .hasMessageContainingAll("a.csv", "quote");
+    appendFile(table, writeFile("a.csv", text));
+    assertThat(queryRows("SELECT count(*), min(length(a)) FROM t"))
+        .containsExactly(List.of(30_000L, 400L));
+  }
+
   @Test
   void readsRegionalConventionsWithOptions() throws IOException {
     Table table = createTable("tag string, price double, day date, seen timestamp");

@@ -2,17 +2,22 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.data.engine.Sql.quoteText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
 import io.tablelog.jobs.parquet.FileRanges;
 import io.tablelog.jobs.parquet.ParquetFooter;
 import io.tablelog.jobs.parquet.ValueChecks;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Array;
@@ -23,11 +28,13 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Determines the format, the dialect and the columns of an input file. */
 final class InputFileOpener {
   private static final int MAX_CSV_RECORD_BYTE_COUNT = 2_000_000;
+  private static final int UNSPLIT_CSV_BYTE_COUNT = 4_000_000;
 
   private final Session session;
   private final Schema schema;
@@ -107,13 +114,7 @@ final class InputFileOpener {
         "the last line has over %s bytes",
         MAX_CSV_RECORD_BYTE_COUNT);
     int skippedLineCount = options.skippedLineCount();
-    String delimiter =
-        session
-            .queryTexts(
-                "SELECT Delimiter FROM sniff_csv(%s[1], %s)"
-                    .formatted(
-                        Sql.formatPaths(List.of(path)), formatLenientDialect(skippedLineCount)))
-            .get(0);
+    String delimiter = sniffCsv(path, skippedLineCount, "Delimiter");
     List<String> header = readHeader(path, skippedLineCount);
     // The reader would take a blank line for the header, and the header for a row. The comparison
     // is needed because DuckDB counts a quoted field with line breaks as one skipped line.
@@ -153,12 +154,68 @@ final class InputFileOpener {
     }
     String names = Sql.formatPositionalNames(columns.size());
     String reader =
-        ", %s, header = true, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false)"
+        ", %s, header = true, delim = %s, columns = {%s}, allow_quoted_nulls = false, auto_detect = false, hive_partitioning = false"
             .formatted(
                 formatDialect(skippedLineCount),
                 quoteText(delimiter),
                 names.replaceAll("c[0-9]+", "$0: 'VARCHAR'"));
+    // DuckDB's parallel reader often fails if it splits a file inside a field with line breaks.
+    boolean serial =
+        path.toFile().length() > UNSPLIT_CSV_BYTE_COUNT
+            && hasMultilineField(path, skippedLineCount);
+    reader += ", parallel = " + !serial + ")";
+    if (serial) {
+      checkReaderReachesEnd(path, skippedLineCount, reader, delimiter.repeat(columns.size() - 1));
+    }
     return new InputFile.Layout(InputFile.Layout.CSV_PREFIX, reader, columns, filter, options);
+  }
+
+  private boolean hasMultilineField(Path path, int skippedLineCount) {
+    return !session
+        .queryTexts(
+            "SELECT 1 FROM (FROM read_csv(%s, %s, hive_partitioning = false, parallel = false) LIMIT 20000) WHERE contains(concat(*COLUMNS(*)), chr(10)) LIMIT 1"
+                .formatted(Sql.formatPaths(List.of(path)), formatLenientDialect(skippedLineCount)))
+        .isEmpty();
+  }
+
+  /**
+   * DuckDB's serial reader drops the rest of a file after an unterminated quote without an error.
+   * It then also drops a sentinel row that this appends to a copy.
+   */
+  private void checkReaderReachesEnd(
+      Path path, int skippedLineCount, String reader, String emptyFields) {
+    String lineBreak = sniffCsv(path, skippedLineCount, "NewLineDelimiter").translateEscapes();
+    String sentinel = UUID.randomUUID().toString();
+    Path directory = session.createDirectory();
+    try {
+      Path copy = directory.resolve("copy");
+      try (OutputStream output = Files.newOutputStream(copy)) {
+        Files.copy(path, output);
+        output.write((lineBreak + sentinel + emptyFields + lineBreak).getBytes(UTF_8));
+      }
+      checkArgument(
+          session
+              .queryTexts(
+                  "SELECT c0 FROM read_csv(%s%s WHERE c0 = %s"
+                      .formatted(Sql.formatPaths(List.of(copy)), reader, quoteText(sentinel)))
+              .contains(sentinel),
+          "the CSV ends inside a quoted field; it is truncated, or a quote is unbalanced");
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot copy " + path + ": " + e, e);
+    } finally {
+      Database.deleteDirectory(directory);
+    }
+  }
+
+  private String sniffCsv(Path path, int skippedLineCount, String property) {
+    return session
+        .queryTexts(
+            "SELECT %s FROM sniff_csv(%s[1], %s)"
+                .formatted(
+                    property,
+                    Sql.formatPaths(List.of(path)),
+                    formatLenientDialect(skippedLineCount)))
+        .get(0);
   }
 
   /** Only the delimiter is detected: a guessed comment character or header line would drop rows. */
