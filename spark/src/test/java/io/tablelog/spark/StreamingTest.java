@@ -90,6 +90,12 @@ class StreamingTest extends SparkFixture {
   }
 
   @Test
+  void refusesAnotherFormatsStartOption() {
+    assertThatThrownBy(() -> copyStream(Map.of("startingVersion", "2")))
+        .hasMessageContaining("startingVersion is not supported");
+  }
+
+  @Test
   void replayedEpochCommitsNothing() throws Exception {
     copyStream(Map.of("starting-version", "2"));
     // The state after a driver is killed between the table's commit and Spark's.

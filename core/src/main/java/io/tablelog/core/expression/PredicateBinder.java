@@ -8,7 +8,6 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Value;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Resolves a {@link Predicate} against a schema, and pushes negation into its leaves. */
@@ -81,13 +80,18 @@ final class PredicateBinder {
     checkArgument(
         field.type() == PrimitiveType.STRING, "Column '%s' is not a string", field.name());
     Value lower = Value.ofString(prefix);
-    // UTF-8 has no byte 0xFF, so this follows every string that has the prefix, and no other.
-    byte[] upper = Arrays.copyOf(lower.toBytes(), lower.getByteCount() + 1);
-    upper[lower.getByteCount()] = (byte) 0xFF;
+    BoundPredicate lowerLimit =
+        bindComparison(field, Operator.GREATER_THAN_OR_EQUAL, lower, negated);
+    if (prefix.isEmpty()) {
+      return lowerLimit;
+    }
+    // The prefix is UTF-8, so its last byte is below 0xFF. A stored string may continue with any
+    // byte.
+    byte[] upper = lower.toBytes();
+    upper[upper.length - 1]++;
     List<BoundPredicate> limits =
         List.of(
-            bindComparison(field, Operator.GREATER_THAN_OR_EQUAL, lower, negated),
-            bindComparison(field, Operator.LESS_THAN, Value.fromBytes(upper), negated));
+            lowerLimit, bindComparison(field, Operator.LESS_THAN, Value.fromBytes(upper), negated));
     return negated ? BoundPredicate.or(limits) : BoundPredicate.and(limits);
   }
 

@@ -127,23 +127,8 @@ public final class SparkPredicates {
           case ">" -> Predicates.greaterThan(column, literal);
           case ">=" -> Predicates.greaterThanOrEqual(column, literal);
           case "STARTS_WITH" ->
-              literal instanceof String prefix ? createPrefixRange(column, prefix) : null;
+              literal instanceof String prefix ? Predicates.startsWith(column, prefix) : null;
           default -> null;
         });
-  }
-
-  /**
-   * {@link Predicates#startsWith} assumes valid UTF-8, but Spark's strings may have any bytes after
-   * the prefix.
-   */
-  private static Predicate createPrefixRange(String column, String prefix) {
-    Predicate lowerLimit = Predicates.greaterThanOrEqual(column, prefix);
-    if (prefix.isEmpty()) {
-      return lowerLimit;
-    }
-    // The prefix is valid UTF-8, so its last byte is less than 0xFF.
-    byte[] successor = Value.ofString(prefix).toBytes();
-    successor[successor.length - 1]++;
-    return Predicates.and(lowerLimit, Predicates.lessThan(column, Value.fromBytes(successor)));
   }
 }

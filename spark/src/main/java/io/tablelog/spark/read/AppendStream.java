@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * between two offsets depend only on the log, so a replayed micro-batch has the same rows.
  */
 final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNow {
+  /** Options of Delta Lake and Iceberg that select rows, so ignoring one would return others. */
+  private static final List<String> FOREIGN_OPTIONS =
+      List.of("startingVersion", "startingTimestamp", "readChangeFeed", "stream-from-timestamp");
+
   private static final int DEFAULT_MAX_FILE_COUNT = 1000;
 
   private final Table table;
@@ -42,6 +46,12 @@ final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNo
 
   AppendStream(
       TableVersion version, FileReaderFactory readerFactory, CaseInsensitiveStringMap options) {
+    for (String option : FOREIGN_OPTIONS) {
+      checkArgument(
+          !options.containsKey(option),
+          "The stream option %s is not supported; starting-version selects the first commit",
+          option);
+    }
     this.table = version.table();
     this.incarnation = version.snapshot().getIncarnation();
     this.readerFactory = readerFactory;
