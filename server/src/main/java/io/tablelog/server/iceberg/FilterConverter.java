@@ -42,7 +42,8 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
         caseSensitive
             ? schema.asStruct().field(name)
             : schema.asStruct().caseInsensitiveField(name);
-    if (column == null) {
+    if (column == null
+        || (column.type().equals(Types.FloatType.get()) && exceedsFloatRange(term))) {
       return alwaysTrue();
     }
     // pyiceberg sends an instant as its time in UTC, without an offset.
@@ -60,6 +61,15 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
       }
     }
     return alwaysTrue();
+  }
+
+  /** The JSON text of the largest float parses as a larger double, which Iceberg never matches. */
+  private static boolean exceedsFloatRange(UnboundPredicate<?> term) {
+    return term.literals() != null
+        && term.literals().stream()
+            .anyMatch(
+                literal ->
+                    literal.value() instanceof Double value && Math.abs(value) > Float.MAX_VALUE);
   }
 
   @Override

@@ -84,6 +84,16 @@ final class IcebergLayoutTest {
     assertThat(convertFilter(filter)).isEqualTo(Predicates.equal("part", 7));
   }
 
+  @Test
+  void keepsFilesForJsonFormOfLargestFloat() {
+    IcebergLayout floats = createLayout(TableDefinition.parseText("f float"));
+
+    assertThat(
+            FilterConverter.convertFilter(
+                Expressions.equal("f", -3.4028235E38), floats.getSchema(), true))
+        .isEqualTo(Predicates.alwaysTrue());
+  }
+
   private Predicate convertFilter(Expression filter) {
     return FilterConverter.convertFilter(filter, layout.getSchema(), false);
   }
