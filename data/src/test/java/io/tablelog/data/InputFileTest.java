@@ -282,6 +282,14 @@ class InputFileTest extends WarehouseTest {
     }
   }
 
+  @Test
+  void refusesJsonNumberWhoseExponentFormWouldBeRounded() throws Exception {
+    Table table = createTable("v decimal(20, 0)");
+    Path path = writeFile("a.jsonl", "{\"v\": 9007199254740993e0}\n");
+
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("9007199254740993e0");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -303,6 +311,9 @@ class InputFileTest extends WarehouseTest {
           float; 0.123456789012::DOUBLE;
           float; 'NaN'::DOUBLE; nan
           float; '1e50';
+          double; '+-1';
+          decimal(5, 2); '1e-400';
+          decimal(5, 2); '1.5E+002'; 150.00
           decimal(5, 2); 0.1::DOUBLE; 0.10
           decimal(5, 2); 0.125;
           decimal(5, 2); 1000;

@@ -52,8 +52,8 @@ final class JsonSyntax {
       return json;
     }
     return """
-        CASE WHEN regexp_matches(%1$s, '[0-9.]{17}') THEN replace(replace(regexp_replace(%1$s,
-          '("(?:[^"\\\\]|\\\\.)*")|(-?[0-9.]{17,}(?:[eE][-+]?[0-9]+)?)', '\\1\u0001\\2\u0001', 'g'),
+        CASE WHEN regexp_matches(%1$s, '[0-9.]{16}') THEN replace(replace(regexp_replace(%1$s,
+          '("(?:[^"\\\\]|\\\\.)*")|(-?[0-9.]{16,}(?:[eE][-+]?[0-9]+)?)', '\\1\u0001\\2\u0001', 'g'),
           '\u0001\u0001', ''), '\u0001', '"') ELSE CAST(%1$s AS VARCHAR) END
         """
         .formatted(json);

@@ -26,12 +26,12 @@ final class ScalarConversions {
     String cast = formatTryCast(text, Sql.formatType(type));
     String numberCast = formatTryCast(number, Sql.formatType(type));
     if (type instanceof DecimalType decimal) {
-      // With an exponent, up to 15 digits survive the comparison as doubles.
+      // With an exponent, up to 15 digits survive the comparison as doubles, unless they underflow.
       return keepIf(
           "%s OR (%s AND %s)"
               .formatted(
                   formatMatch(number, "[-+]?[0-9]*(\\.[0-9]{0," + decimal.scale() + "}0*)?"),
-                  formatMatch(number, "[-+]?[0-9](\\.[0-9]{1,14})?[eE][-+]?[0-9]+"),
+                  formatMatch(number, "[-+]?[0-9](\\.[0-9]{1,14})?[eE][-+]?0?[0-9]{1,2}"),
                   formatTryCast(formatTryCast(numberCast, "VARCHAR"), "DOUBLE")
                       + " = "
                       + formatTryCast(number, "DOUBLE")),
@@ -44,7 +44,7 @@ final class ScalarConversions {
       case INT, BIGINT -> keepIf(formatMatch(number, "[-+]?([0-9]+|[0-9]{1,15}\\.0*)"), numberCast);
       case FLOAT, DOUBLE ->
           keepIf(
-              "NOT contains(%s, '_') AND (NOT isinf(%s) OR %1$s ILIKE '%%inf%%')"
+              "NOT contains(%s, '_') AND NOT starts_with(%1$s, '+-') AND (NOT isinf(%s) OR %1$s ILIKE '%%inf%%')"
                   .formatted(text, numberCast),
               numberCast);
       case DATE ->
