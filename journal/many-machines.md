@@ -14,8 +14,12 @@ The figures are in docs/clusters.md. This entry records what the runs changed.
   stalls. Clients now wait 3 s for a silent server before they fall back. The first run below predates that.
 - The machines for the largest run took about 16 minutes to start, which left time for only a
   100-second workload on a smaller table.
-- The soak ran before the simulator batched its deletions and before the cleanup changes. It was not
-  repeated, so it does not show whether its one slow period is gone.
+- The first soak, at `0fb6127`, had an append p99 of 513 ms and a slowest append of 3.9 s while a million files were deleted. It ran before
+  the simulator batched its deletions and before the cleanup changes. The second [failed](load-generator.md#a-soak-that-failed). In the third,
+  at `58a0321`, the slowest append of that period took 0.44 s.
+- All of these runs leave about 1% of the garbage. To tell a delay from a leak, I restarted the third soak's cluster: one pass deleted 20,527
+  removed files and 574 orphans, and a second pass and a full sweep found none. That the delay is the writers' lease rotation is inferred
+  from the code.
 
 ## The fault sequence, three times
 
