@@ -52,7 +52,7 @@ A wrong guess for the last one was the standby's polling: a higher threshold for
 |---|---|
 | Ten times the load: the slowest merges, and deleting 10 million files in a minute | [ten-times-load.md](ten-times-load.md) |
 | Aligned bursts of 3,000 commits: about 70 ms of processor work beside a PUT of 870 KB, and the first burst's batch lookups | [commit-latency.md](commit-latency.md) |
-| Plans on more than four servers | [plan-path.md](plan-path.md) |
+| Plans when one process overloads eight servers | [plan-path.md](plan-path.md) |
 | The backlog of an outage | [failover.md](failover.md) |
 | A new process without a class data archive | [cold-start.md](cold-start.md) |
 
@@ -84,7 +84,17 @@ One 8-core machine unless stated; p50 / p99 in ms.
 | The same, with Shenandoah in the servers | 104 / 203 | 63 / 143 | 39 / 89 | 127 | 821 / 1,878 | 225 | 417 | 66% |
 | | 102 / 218 | 62 / 150 | 37 / 81 | 129 | 617 / 711 | 428 | 429 | 75% |
 
-In the first five runs, plain PUTs are slow too. The cause was cleanup's bursts of listings; see cleanup.md.
+Commit `4fee845` alternated with the baseline on a dedicated 32-core machine. Its append p99 during merges was lower than that of `58a0321`
+(184, 181 and 234 ms). Each figure is about the seventh slowest of 650 appends, and the two commits were not alternated, so a regression is
+neither shown nor excluded.
+
+| Commit | Append | PUT | Plan | GET p99 | Merge p50 / max | Append p99 during merges | Slowest append, server killed | Deleted |
+|---|---|---|---|---|---|---|---|---|
+| `4fee845` | 93 / 171 | 61 / 141 | 36 / 75 | 118 | 480 / 548 | 164 | 211 | 100% |
+| | 93 / 168 | 61 / 138 | 36 / 76 | 117 | 496 / 746 | 166 | 318 | 100% |
+| | 95 / 164 | 62 / 135 | 37 / 75 | 115 | 498 / 668 | 161 | 184 | 100% |
+
+In the first five runs of the first table, plain PUTs are slow too. The cause was cleanup's bursts of listings; see cleanup.md.
 
 At `9d50fda`, each run on its own 8-core machine with growing heaps, and with all garbage deleted:
 

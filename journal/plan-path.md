@@ -142,6 +142,10 @@ stays, because P2 as written also covers overlapping calls. A plan of several pa
 
 ## Remaining bottlenecks
 
+- **Eight one-core servers** finish 40,000 to 45,000 plans/s of 48,000 or 64,000 offered, but 4,500 to 28,600 of 128,000, while they idle for
+  half of the time. At 64,000 no thread of the generator was busy for more than a third of the time. At 128,000 it holds a backlog of about a
+  million plans. Its collector paused it for about a tenth of the time in the one run that logged pauses, which does not explain the loss. The
+  two worst runs have no such log. Whether the generator or the client's flow control is the limit is not known.
 - **Goodput under overload is not steady.** One core finished 3,300 to 12,200 linearizable plans/s in different 5 s periods. The JIT
   compiler took 20 to 26% of that core, and the scan waits mostly for DRAM on a shared host; neither was isolated as the cause.
 - **Overlapping reads on one handle** are still repeated under overload. The time that a call waits at `HeadReadGate` is outside its request timeout.
