@@ -85,8 +85,9 @@ One 8-core machine unless stated; p50 / p99 in ms.
 | | 102 / 218 | 62 / 150 | 37 / 81 | 129 | 617 / 711 | 428 | 429 | 75% |
 
 Commit `4fee845` alternated with the baseline on a dedicated 32-core machine. Its append p99 during merges was lower than that of `58a0321`
-(184, 181 and 234 ms). Each figure is about the seventh slowest of 650 appends, and the two commits were not alternated, so a regression is
-neither shown nor excluded.
+(184, 181 and 234 ms). Each figure is about the seventh slowest of 650 appends, and those runs were not alternated. So I alternated the
+two commits on one idle host, with 150 commits/s and the 20 merges committing over 38 s: 175, 173 and 182 ms for `4fee845`, and 185, 169 and
+192 ms for `58a0321`. The ranges overlap. The slowest merges took 601, 808 and 1,057 ms, and 868, 874 and 772 ms.
 
 | Commit | Append | PUT | Plan | GET p99 | Merge p50 / max | Append p99 during merges | Slowest append, server killed | Deleted |
 |---|---|---|---|---|---|---|---|---|
