@@ -96,7 +96,7 @@ public final class FileSets {
               .thenCompose(
                   parts ->
                       Work.computeUrgently(
-                          store, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
+                          store, true, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
         });
   }
 
@@ -121,7 +121,7 @@ public final class FileSets {
         reference.getByteCount(),
         PartCodec.MAX_BYTE_COUNT);
     return PartCodec.loadPart(reference, store, LoadPriority.INTERACTIVE)
-        .thenCompose(part -> Work.computeUrgently(store, () -> checkPart(reference, part)));
+        .thenCompose(part -> Work.computeUrgently(store, true, () -> checkPart(reference, part)));
   }
 
   private static FilePart checkPart(PartReference reference, FilePart part) {

@@ -67,8 +67,7 @@ final class PageScan {
   CompletableFuture<FilePage> readPage(Executor longScanExecutor) {
     CompletableFuture<Void> windows =
         priority == LoadPriority.BULK
-            ? CompletableFuture.completedFuture(true)
-                .thenComposeAsync(this::readWindows, longScanExecutor)
+            ? Work.runOnExecutor(longScanExecutor, () -> readWindows(true))
             : readWindows(false);
     return windows.thenApply(unused -> buildPage());
   }

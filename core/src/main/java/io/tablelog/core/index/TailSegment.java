@@ -59,10 +59,8 @@ final class TailSegment implements Source {
     CompletableFuture<FilePart> created =
         start.thenCompose(
             unused ->
-                Work.runUrgentTask(
-                    store,
-                    byteCount > MAX_INLINE_SORT_BYTE_COUNT,
-                    () -> CompletableFuture.completedFuture(sortChanges(store))));
+                Work.computeUrgently(
+                    store, byteCount > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
     if (!files.compareAndSet(null, created)) {
       return loadFiles(store, priority);
     }

@@ -24,7 +24,7 @@ final class Work {
     return runTask(store, isLong, () -> CompletableFuture.completedFuture(task.get()));
   }
 
-  /** Like {@link #runTask}, for a task that a commit waits for. */
+  /** Like {@link #runTask}, for a task that a commit waits for. It passes scans and checkpoints. */
   static <T> CompletableFuture<T> runUrgentTask(
       PartStore store, boolean isLong, Supplier<CompletableFuture<T>> task) {
     return isLong
@@ -32,9 +32,10 @@ final class Work {
         : Futures.callOperation(task);
   }
 
-  /** Runs a long computation that a commit waits for, ahead of scans and checkpoints. */
-  static <T> CompletableFuture<T> computeUrgently(PartStore store, Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, store.getScheduler().getUrgentExecutor());
+  /** Like {@link #runUrgentTask}, for a synchronous computation. */
+  static <T> CompletableFuture<T> computeUrgently(
+      PartStore store, boolean isLong, Supplier<T> task) {
+    return runUrgentTask(store, isLong, () -> CompletableFuture.completedFuture(task.get()));
   }
 
   static <T> CompletableFuture<T> runInBackground(
