@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,17 +93,15 @@ class UnreliableServiceTest extends DirectModeFixture {
 
   @Test
   void delaysNewReadsForAPlanThatFasterOnesKeepInvalidating() {
-    DelayedRead attempt = delayNextRead();
+    DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
-    for (int index = 0; index < 3; index++) {
-      attempt.answered().join();
-      appendFiles(table, "a", 1);
-      handle.getSnapshot(Duration.ZERO).join();
-      DelayedRead repetition = delayNextRead();
-      attempt.delivery().complete(null);
-      attempt = repetition;
-    }
-    attempt.answered().join();
+    DelayedRead attempt =
+        invalidateThreeAttempts(
+            firstAttempt,
+            index -> {
+              appendFiles(table, "a", 1);
+              handle.getSnapshot(Duration.ZERO).join();
+            });
     appendFiles(table, "a", 1);
     DelayedRead fastRead = delayNextRead();
     CompletableFuture<Snapshot> newer = handle.getSnapshot(Duration.ZERO);
@@ -116,19 +115,17 @@ class UnreliableServiceTest extends DirectModeFixture {
 
   @Test
   void delaysNewCommitsForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
-    DelayedRead attempt = delayNextRead();
+    DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
-    for (int index = 0; index < 3; index++) {
-      attempt.answered().join();
-      try (Append append = handle.beginAppend().join()) {
-        addFiles(append, "a", 1);
-        append.commitBatch(BatchId.of("writer", index));
-      }
-      DelayedRead repetition = delayNextRead();
-      attempt.delivery().complete(null);
-      attempt = repetition;
-    }
-    attempt.answered().join();
+    DelayedRead attempt =
+        invalidateThreeAttempts(
+            firstAttempt,
+            index -> {
+              try (Append append = handle.beginAppend().join()) {
+                addFiles(append, "a", 1);
+                append.commitBatch(BatchId.of("writer", index));
+              }
+            });
     try (Append append = handle.beginAppend().join()) {
       addFiles(append, "a", 1);
       commitFaults.add(UnaryOperator.identity());
@@ -139,6 +136,22 @@ class UnreliableServiceTest extends DirectModeFixture {
       assertThat(slowPlan.join().files()).hasSize(3);
       assertThat(committed.join().version()).isEqualTo(5);
     }
+  }
+
+  /**
+   * Runs {@code invalidate} before each delivery. Returns the fourth attempt, which is answered.
+   */
+  private DelayedRead invalidateThreeAttempts(DelayedRead firstAttempt, IntConsumer invalidate) {
+    DelayedRead attempt = firstAttempt;
+    for (int index = 0; index < 3; index++) {
+      attempt.answered().join();
+      invalidate.accept(index);
+      DelayedRead repetition = delayNextRead();
+      attempt.delivery().complete(null);
+      attempt = repetition;
+    }
+    attempt.answered().join();
+    return attempt;
   }
 
   private DelayedRead delayNextRead() {
