@@ -15,9 +15,10 @@ import org.apache.spark.deploy.SparkSubmit;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 
-/** Runs the examples of docs/spark.md on the shaded jar. */
+/** Runs the examples of the Spark guides on the shaded jar. */
 class GuideIT extends SparkFixture {
   private static final String PAGE = "docs/spark.md";
+  private static final String STREAMING_PAGE = "docs/spark-streaming.md";
 
   /**
    * The command {@code pyspark} passes its options to {@code SparkSubmit}. This runs that class in
@@ -53,9 +54,11 @@ class GuideIT extends SparkFixture {
   @Test
   void runsExamples() throws Exception {
     runSql("RESET spark.sql.defaultCatalog");
-    for (String example : Examples.readBlocks(PAGE, "sql")) {
-      for (String statement : example.strip().split(";")) {
-        spark.sql(statement).collectAsList();
+    for (String page : List.of(PAGE, STREAMING_PAGE)) {
+      for (String example : Examples.readBlocks(page, "sql")) {
+        for (String statement : example.strip().split(";")) {
+          spark.sql(statement).collectAsList();
+        }
       }
     }
     String checkpointDirectory = directory.resolve("checkpoint").toString();
@@ -68,8 +71,9 @@ class GuideIT extends SparkFixture {
         .toTable("lake.default.tags_copy")
         .awaitTermination();
 
-    assertThat(queryRows("SELECT user_id, tag FROM tags_copy")).containsExactly("2,loyal", "3,new");
+    assertThat(queryRows("SELECT user_id, tag FROM tags_copy")).containsExactly("2,loyal", "3,NEW");
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
-        .containsIgnoringWhitespaces(Examples.readBlocks(PAGE, "java").toArray(String[]::new));
+        .containsIgnoringWhitespaces(
+            Examples.readBlocks(STREAMING_PAGE, "java").toArray(String[]::new));
   }
 }
