@@ -1,0 +1,30 @@
+package io.tablelog.spark.extension;
+
+import io.tablelog.spark.session.SparkVersions;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import scala.runtime.AbstractFunction1;
+import scala.runtime.BoxedUnit;
+
+/**
+ * The entry point that Spark finds through {@link java.util.ServiceLoader}, if the jar is present
+ * when the session is built. After ADD JAR only the catalog loads, so without these rules every
+ * statement must still give the right result or fail.
+ */
+public final class TablelogExtensions extends AbstractFunction1<SparkSessionExtensions, BoxedUnit>
+    implements SparkSessionExtensionsProvider {
+  @Override
+  public BoxedUnit apply(SparkSessionExtensions extensions) {
+    if (SparkVersions.isSupported()) {
+      SessionRules.injectRules(extensions);
+    } else {
+      // Spark only logs an exception from this method, and Spark 3 cannot link the catalog's
+      // class. A rule's builder runs before the first query.
+      extensions.injectCheckRule(
+          session -> {
+            throw SparkVersions.createUnsupportedError();
+          });
+    }
+    return BoxedUnit.UNIT;
+  }
+}

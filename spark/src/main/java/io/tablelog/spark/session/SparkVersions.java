@@ -1,0 +1,30 @@
+package io.tablelog.spark.session;
+
+import java.util.List;
+import org.apache.spark.package$;
+import scala.util.Properties;
+
+/** The Spark versions that the connector runs on. This class loads on all others too. */
+public final class SparkVersions {
+  /** These exist only for Scala 2.13. */
+  private static final List<String> SUPPORTED_VERSIONS = List.of("4.1", "4.2");
+
+  private SparkVersions() {}
+
+  public static boolean isSupported() {
+    return SUPPORTED_VERSIONS.stream().anyMatch(minor -> getVersion().startsWith(minor + "."));
+  }
+
+  public static UnsupportedOperationException createUnsupportedError() {
+    return new UnsupportedOperationException(
+        "tablelog-spark.jar supports Spark %s with Scala 2.13, but this is Spark %s with Scala %s"
+            .formatted(
+                String.join(" and ", SUPPORTED_VERSIONS),
+                getVersion(),
+                Properties.versionNumberString()));
+  }
+
+  private static String getVersion() {
+    return package$.MODULE$.SPARK_VERSION();
+  }
+}
