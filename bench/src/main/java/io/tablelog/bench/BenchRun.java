@@ -73,6 +73,7 @@ final class BenchRun {
       Measurements measurements =
           new LoadGenerator(workload, system, environment, clock, consistency).runLoad(tables);
       environment.getMonitor().stopMonitoring();
+      tables.forEach(table -> table.history().recordClientsStopped(clock.getNanos()));
       system.stopClients();
       LatencyReport latencies = new LatencyReport(workload, measurements.getSamples());
       Map<String, Object> latencyFields = latencies.createFields();

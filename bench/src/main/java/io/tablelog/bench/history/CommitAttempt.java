@@ -34,6 +34,11 @@ public final class CommitAttempt {
     this.readSet = readSet;
   }
 
+  /** Records that the lease may stop protecting this attempt from {@code nanos} on. */
+  public void endProtection(long nanos) {
+    leaseValidUntilNanos = Math.min(leaseValidUntilNanos, nanos);
+  }
+
   @Override
   public String toString() {
     return "%s sent at %.3f s with %s".formatted(batch, sentNanos / 1e9, answer);

@@ -30,6 +30,11 @@ public final class TableHistory {
     deletionNanosByPathHash.putIfAbsent(FileDigest.hashPath(path), nanos);
   }
 
+  /** Records that no client renews a lease after {@code nanos}, as if all had been killed then. */
+  public void recordClientsStopped(long nanos) {
+    getAttempts().forEach(attempt -> attempt.endProtection(nanos));
+  }
+
   public Preload getPreload() {
     return preload;
   }

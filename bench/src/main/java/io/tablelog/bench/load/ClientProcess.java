@@ -179,7 +179,7 @@ final class ClientProcess {
   }
 
   private void endProtection(CommitAttempt record) {
-    record.leaseValidUntilNanos = Math.min(record.leaseValidUntilNanos, loop.getNanos());
+    record.endProtection(loop.getNanos());
   }
 
   private <T> CompletableFuture<Timed<T>> addTime(CompletableFuture<T> future) {

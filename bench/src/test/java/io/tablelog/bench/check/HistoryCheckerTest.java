@@ -267,6 +267,22 @@ class HistoryCheckerTest {
     assertViolations(Violation.LEASED_FILE_DELETED);
   }
 
+  @Test
+  void detectsDeletionJustBeforeTheClientsStop() {
+    sendRewrite(ReadSet.PARTITIONS, 10, 60, CONFLICT, -1, "0a", "0c");
+    history.recordClientsStopped(Seconds.toNanos(50) + 1);
+    history.recordDeletion("0c", Seconds.toNanos(50));
+    assertViolations(Violation.LEASED_FILE_DELETED);
+  }
+
+  @Test
+  void acceptsDeletionAfterTheClientsStop() {
+    sendRewrite(ReadSet.PARTITIONS, 10, 60, CONFLICT, -1, "0a", "0c");
+    history.recordClientsStopped(Seconds.toNanos(40));
+    history.recordDeletion("0c", Seconds.toNanos(50));
+    assertViolations();
+  }
+
   private void assertViolations(Violation... expected) {
     assertThat(checkHistory().getViolationCounts().keySet()).containsExactly(expected);
   }
