@@ -117,6 +117,7 @@ public final class TableServer implements AutoCloseable {
             scheduler);
     closeSteps.addLast(iceberg::close);
     http.addEndpoint(IcebergEndpoint.PATH + "/", iceberg);
+    http.startServing();
     rpc.startServing(gate, standby::followTable);
   }
 

@@ -68,7 +68,7 @@ public final class HttpListener {
 
   private record Mount(HttpEndpoint endpoint, ExecutorService threads, Semaphore permits) {}
 
-  /** Binds {@code address}, and serves {@code /healthz} and {@code /readyz}. */
+  /** Binds {@code address}, and mounts {@code /healthz} and {@code /readyz}. */
   public HttpListener(
       InetSocketAddress address,
       Optional<TlsFiles> tls,
@@ -96,6 +96,10 @@ public final class HttpListener {
                 isReady.getAsBoolean()
                     ? HttpResponse.ofText(200, "ready\n")
                     : HttpResponse.ofText(503, "starting or draining\n")));
+  }
+
+  /** Accepts connections. Mount all endpoints first, since a missing one would answer 404. */
+  public void startServing() {
     server.start();
   }
 
