@@ -16,6 +16,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.LeaseRenewals;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -145,7 +146,11 @@ public final class CommitLoop {
   }
 
   private void enqueueCommit(PendingCommit pending) {
-    queue.add(pending);
+    if (LeaseRenewals.isPlainRenewal(pending.request)) {
+      queue.addFirst(pending);
+    } else {
+      queue.addLast(pending);
+    }
     gathering.recordArrival();
     if (!roundRunning) {
       roundRunning = true;

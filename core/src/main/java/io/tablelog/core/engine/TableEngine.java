@@ -24,6 +24,7 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.LeaseRenewals;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableService;
@@ -69,6 +70,7 @@ public final class TableEngine implements TableService {
   private final boolean server;
   private final long maximumQueuedByteCount;
   private final AtomicLong queuedByteCount = new AtomicLong();
+  private final AtomicLong queuedRenewalByteCount = new AtomicLong();
   private volatile long lastUseNanos;
   private volatile boolean hasOpenedLease;
 
@@ -107,7 +109,9 @@ public final class TableEngine implements TableService {
 
   @Override
   public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-    return serveRequest(estimateByteCount(request), () -> enqueueCommit(request))
+    AtomicLong queue =
+        LeaseRenewals.isPlainRenewal(request) ? queuedRenewalByteCount : queuedByteCount;
+    return serveRequest(queue, estimateByteCount(request), () -> enqueueCommit(request))
         .thenApply(
             response ->
                 response.hasRefusal()
@@ -235,7 +239,7 @@ public final class TableEngine implements TableService {
   }
 
   boolean isIdleFor(Duration timeout) {
-    return queuedByteCount.get() == 0
+    return queuedByteCount.get() + queuedRenewalByteCount.get() == 0
         && awaitCheckpoint().isDone()
         && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
   }
@@ -273,6 +277,11 @@ public final class TableEngine implements TableService {
 
   private <T> CompletableFuture<T> serveRequest(
       long byteCount, Supplier<CompletableFuture<T>> operation) {
+    return serveRequest(queuedByteCount, byteCount, operation);
+  }
+
+  private <T> CompletableFuture<T> serveRequest(
+      AtomicLong queue, long byteCount, Supplier<CompletableFuture<T>> operation) {
     lastUseNanos = scheduler.getNanoTime();
     // A large request may take only half of the queue, which leaves room for appends and plans.
     long limit =
@@ -280,15 +289,15 @@ public final class TableEngine implements TableService {
             ? maximumQueuedByteCount / 2
             : maximumQueuedByteCount;
     long charge = Math.min(byteCount, maximumQueuedByteCount / 4);
-    if (queuedByteCount.addAndGet(charge) > limit) {
-      queuedByteCount.addAndGet(-charge);
+    if (queue.addAndGet(charge) > limit) {
+      queue.addAndGet(-charge);
       return CompletableFuture.failedFuture(
           new ServiceException(Code.OVERLOADED, "The request queue of table=" + name + " is full"));
     }
     return Futures.callOperation(operation)
         .handle(
             (result, failure) -> {
-              queuedByteCount.addAndGet(-charge);
+              queue.addAndGet(-charge);
               if (failure != null) {
                 throw translateFailure(Futures.unwrapFailure(failure));
               }

@@ -10,6 +10,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.LeaseRenewals;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableNames;
@@ -86,13 +87,17 @@ public final class RequestGate {
 
   /** Throws a {@link ServiceException} unless {@code caller} may send a request now. */
   public void checkAdmission(Caller caller, String table, Right right) {
+    checkAccess(caller, table, right);
+    checkRate(caller);
+  }
+
+  private void checkAccess(Caller caller, String table, Right right) {
     checkOpen();
     try {
       TableNames.validateName(table);
     } catch (IllegalArgumentException invalid) {
       throw new ServiceException(Code.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
     }
-    checkRate(caller);
     caller.checkRight(table, right);
   }
 
@@ -147,6 +152,15 @@ public final class RequestGate {
 
     @Override
     public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+      if (LeaseRenewals.isPlainRenewal(request)) {
+        // Each table's engine bounds its pending renewals.
+        return measureRequest(
+            "commit",
+            () -> {
+              checkAccess(caller, request.getTable(), Right.getRequiredRight(request.getRecord()));
+              return engines.submitCommit(caller.authorizeRequest(request));
+            });
+      }
       return serveRequest(
           "commit",
           request.getTable(),
@@ -218,8 +232,8 @@ public final class RequestGate {
         Right right,
         AtomicInteger pendingCount,
         Supplier<CompletableFuture<R>> call) {
-      long startNanos = scheduler.getNanoTime();
-      return Futures.callOperation(
+      return measureRequest(
+              method,
               () -> {
                 if (pendingCount.incrementAndGet() > limits.maxPendingCount()) {
                   throw new ServiceException(
@@ -229,9 +243,15 @@ public final class RequestGate {
                 checkAdmission(caller, table, right);
                 return call.get();
               })
+          .whenComplete((response, failure) -> pendingCount.decrementAndGet());
+    }
+
+    private <R> CompletableFuture<R> measureRequest(
+        String method, Supplier<CompletableFuture<R>> call) {
+      long startNanos = scheduler.getNanoTime();
+      return Futures.callOperation(call)
           .handle(
               (response, failure) -> {
-                pendingCount.decrementAndGet();
                 if (failure != null) {
                   throw reportFailure(method, failure);
                 }
