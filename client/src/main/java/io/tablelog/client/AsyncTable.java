@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -126,38 +127,28 @@ public final class AsyncTable {
 
   public CompletableFuture<Committed> restoreVersion(long version, BatchId batch) {
     // A rerun gets the original version even after the restored version has expired.
-    return findBatch(batch)
+    return findDuplicate(batch, RestoreJob.OPERATION)
         .thenCompose(
-            found ->
-                found.isPresent()
-                    ? commitFiles(List.of(), batch)
-                    : getSnapshotAt(version)
-                        .thenCompose(
-                            target ->
-                                beginTransaction()
-                                    .thenCompose(
-                                        transaction ->
-                                            Failures.callTranslated(
-                                                    () ->
-                                                        new RestoreJob(session, transaction, target)
-                                                            .commitRestore(batch))
-                                                .whenComplete(
-                                                    (committed, failure) -> {
-                                                      var unused = transaction.close();
-                                                    }))));
+            duplicate ->
+                duplicate.isPresent()
+                    ? completedFuture(duplicate.get())
+                    : getSnapshotAt(version).thenCompose(target -> restoreSnapshot(target, batch)));
   }
 
   public CompletableFuture<Optional<CommittedBatch>> findBatch(BatchId batch) {
-    return session
-        .sendRead(ReadRequest.newBuilder().setBatch(batch.toKey(session.getIncarnation())))
-        .thenApply(
-            response ->
-                response.hasBatch()
-                    ? Optional.of(
-                        new CommittedBatch(
-                            batch.withSourceId(response.getBatch().getSourceId()),
-                            response.getBatch().getVersion()))
-                    : Optional.empty());
+    return new BatchHistory(session).findBatch(batch);
+  }
+
+  public CompletableFuture<Optional<Committed>> findDuplicate(BatchId batch, String operation) {
+    return Failures.callTranslated(() -> new BatchHistory(session).findDuplicate(batch, operation));
+  }
+
+  public CompletableFuture<Optional<CommittedBatch>> findLastBatch(String writerId) {
+    return Failures.callTranslated(() -> new BatchHistory(session).findLastBatch(writerId));
+  }
+
+  public CompletableFuture<OptionalLong> findUndoingRestore(long version) {
+    return Failures.callTranslated(() -> new RestoreHistory(session, version).findUndoingRestore());
   }
 
   /** Returns the first page of {@link Table#readHistory}. */
@@ -234,6 +225,18 @@ public final class AsyncTable {
   private static ReadRequest.Builder selectVersion(long version) {
     checkArgument(version >= 0, "version=%s must not be negative", version);
     return ReadRequest.newBuilder().setVersion(version);
+  }
+
+  private CompletableFuture<Committed> restoreSnapshot(Snapshot target, BatchId batch) {
+    return beginTransaction()
+        .thenCompose(
+            transaction ->
+                Failures.callTranslated(
+                        () -> new RestoreJob(session, transaction, target).commitRestore(batch))
+                    .whenComplete(
+                        (committed, failure) -> {
+                          var unused = transaction.close();
+                        }));
   }
 
   private CompletableFuture<PendingCommit> beginBlindCommit(String operation) {

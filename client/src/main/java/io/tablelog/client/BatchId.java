@@ -3,11 +3,13 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.Entry;
 import java.io.Serializable;
 
 /**
  * The identity of a commit. A table holds at most one commit for each writer id and batch number,
- * forever. Batch numbers may have gaps and arrive in any order.
+ * forever. Batch numbers may have gaps and arrive in any order. A batch belongs to one {@linkplain
+ * TableWrite#setOperation operation}.
  *
  * @param writerId 1 to 256 characters
  * @param batchNumber zero or greater
@@ -50,6 +52,11 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
 
   static BatchId generateBatchId(String uniqueName, long batchNumber) {
     return new BatchId(GENERATED_PREFIX + uniqueName, batchNumber, "");
+  }
+
+  static BatchId fromEntry(Entry entry) {
+    return new BatchId(
+        entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId());
   }
 
   BatchKey toKey(long incarnation) {

@@ -87,7 +87,7 @@ final class ChangeReader {
         || change.entry().definition().isPresent();
   }
 
-  private CompletableFuture<ChangesResponse> readEntries(
+  CompletableFuture<ChangesResponse> readEntries(
       long afterVersion, long throughVersion, BoundPredicate predicate) {
     checkArgument(
         0 <= afterVersion && afterVersion <= throughVersion,

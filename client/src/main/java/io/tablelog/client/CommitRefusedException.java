@@ -2,10 +2,10 @@ package io.tablelog.client;
 
 /** The commit did not happen, and no copy of its request can ever land. */
 public abstract sealed class CommitRefusedException extends TablelogException
-    permits CommitConflictException,
+    permits BatchReusedException,
+        CommitConflictException,
         FilesAlreadyAddedException,
         LeaseClosedException,
-        SourceIdMismatchException,
         TableDroppedException,
         TableExistsException,
         VersionExpiredException {

@@ -52,8 +52,7 @@ public record HistoryEntry(
         timestamped.getLogSequence(),
         getKind(entry),
         entry.getOperation(),
-        new BatchId(
-            entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId()),
+        BatchId.fromEntry(entry),
         entry.getPrincipal(),
         FileTotals.of(entry.getData().getAdded()),
         FileTotals.of(entry.getData().getRemoved()),

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Commits the difference between the head and a retained version. */
 final class RestoreJob {
+  static final String OPERATION = "restore";
+
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final Duration RESERVATION_DURATION = Duration.ofSeconds(10);
 
@@ -30,7 +32,7 @@ final class RestoreJob {
   }
 
   CompletableFuture<Committed> commitRestore(BatchId batch) {
-    transaction.setOperation("restore");
+    transaction.setOperation(OPERATION);
     transaction.setRestoredVersion(target.getVersion());
     transaction.recordRead(Predicates.alwaysTrue());
     return computeDifference().thenCompose(unused -> attemptCommit(batch, 1));

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -142,9 +143,34 @@ public final class Table {
     return restoreVersion(version, table.generateBatchId());
   }
 
-  /** Looks up a writer id and batch number, so that a rerun can skip its work. */
+  /** Looks up a writer id and batch number, whatever its source id and operation. */
   public Optional<CommittedBatch> findBatch(BatchId batch) {
     return Blocking.awaitResult(table.findBatch(batch));
+  }
+
+  /**
+   * Returns the original commit if committing {@code batch} would be a retry, so that a rerun can
+   * skip its work.
+   *
+   * @param operation as in {@link TableWrite#setOperation}
+   * @throws BatchReusedException if the batch is committed with another operation or source id
+   */
+  public Optional<Committed> findDuplicate(BatchId batch, String operation) {
+    return Blocking.awaitResult(table.findDuplicate(batch, operation));
+  }
+
+  /** Returns the committed batch of {@code writerId} that has the highest batch number. */
+  public Optional<CommittedBatch> findLastBatch(String writerId) {
+    return Blocking.awaitResult(table.findLastBatch(writerId));
+  }
+
+  /**
+   * Returns the version of the restore that undid the commit in {@code version}, unless a later
+   * restore brought that commit back. The batch of an undone commit is still a duplicate. If {@code
+   * version} has expired, this reads the log from there to the oldest retained version.
+   */
+  public OptionalLong findUndoingRestore(long version) {
+    return Blocking.awaitResult(table.findUndoingRestore(version));
   }
 
   /**

@@ -11,8 +11,10 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.lease.RefusalException;
+import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
@@ -169,14 +171,19 @@ final class TableSession {
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
     return Futures.callOperation(() -> headReads.startCall(() -> service.submitCommit(request)))
         .thenApply(RefusalException::requireAccepted)
-        .handle(
-            (accepted, failure) -> {
-              if (failure != null) {
-                throw Failures.translateCommitFailure(failure);
-              }
-              highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
-              return new Committed(accepted.getVersion(), accepted.getDuplicate());
+        .thenCompose(accepted -> recordCommit(request.getRecord().getEntry(), accepted))
+        .exceptionally(
+            failure -> {
+              throw Failures.translateCommitFailure(failure);
             });
+  }
+
+  private CompletableFuture<Committed> recordCommit(Entry entry, Accepted accepted) {
+    highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
+    return accepted.getDuplicate()
+        ? new BatchHistory(this)
+            .confirmDuplicate(BatchId.fromEntry(entry), entry.getOperation(), accepted.getVersion())
+        : completedFuture(new Committed(accepted.getVersion(), false));
   }
 
   void recordDefinition(long version, TableDefinition definition) {

@@ -22,7 +22,11 @@ public sealed interface TableWrite extends AutoCloseable permits Append, Transac
     addFiles(List.of(file));
   }
 
-  /** Sets the label that the history shows. */
+  /**
+   * Names the operation, which the history shows. The default is "append" for an append and "write"
+   * for a transaction. A retry must have the same name. Text after a colon is a comment, which may
+   * differ, as in "merge: attempt 2".
+   */
   void setOperation(String operation);
 
   /**

@@ -2,12 +2,9 @@ package io.tablelog.jobs;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
-import io.tablelog.client.Committed;
-import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a table that does its work when it is committed, and then appears atomically. */
@@ -16,8 +13,12 @@ public abstract class Job {
 
   protected final Table table;
 
-  protected Job(Table table) {
+  /** The operation that {@link #runAttempt} commits, and that the job's batch belongs to. */
+  protected final String operation;
+
+  protected Job(Table table, String operation) {
     this.table = table;
+    this.operation = operation;
   }
 
   /**
@@ -30,16 +31,10 @@ public abstract class Job {
    *     again with the same {@code batch}
    */
   public final JobResult commitBatch(BatchId batch) {
-    Optional<CommittedBatch> original = table.findBatch(batch);
-    if (original.isEmpty()) {
-      return runWithRetries(batch);
-    }
-    // An empty commit of a committed batch changes nothing, and applies the source id rule.
-    Committed committed =
-        original.get().batch().equals(batch)
-            ? new Committed(original.get().version(), true)
-            : table.commitFiles(List.of(), batch);
-    return JobResult.createResult(committed, List.of(), List.of(), 0);
+    return table
+        .findDuplicate(batch, operation)
+        .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
+        .orElseGet(() -> runWithRetries(batch));
   }
 
   /** Runs the job like {@link #commitBatch}, but a rerun applies the change a second time. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.client.Append;
 import io.tablelog.client.AsyncTable;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.CommitRefusedException;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** A table handle whose every answer is checked against the reference model. */
 final class CheckedTable {
@@ -107,7 +109,7 @@ final class CheckedTable {
 
   CompletableFuture<PreparedAppend> prepareAppend(List<Row> rows) {
     Intent intent =
-        model.createIntent(before -> Lists.newArrayList(Iterables.concat(before, rows)));
+        model.createIntent("append", before -> Lists.newArrayList(Iterables.concat(before, rows)));
     return table
         .beginAppend()
         .thenCompose(
@@ -135,8 +137,9 @@ final class CheckedTable {
   CompletableFuture<Committed> checkCommit(
       BatchId batch, Intent intent, boolean isBlind, Supplier<CompletableFuture<Committed>> send) {
     Version earlier = model.findBatch(incarnation, batch);
+    String operation = intent != null ? intent.operation : isBlind ? "append" : "restore";
     return send.get()
-        .thenApply(committed -> checkAcknowledgement(batch, intent, earlier, committed))
+        .thenApply(committed -> checkAcknowledgement(batch, operation, intent, earlier, committed))
         .exceptionallyCompose(
             wrapped -> {
               Throwable failure = Futures.unwrapFailure(wrapped);
@@ -145,7 +148,7 @@ final class CheckedTable {
                 return checkCommit(batch, intent, isBlind, send);
               }
               if (failure instanceof CommitRefusedException refusal) {
-                checkRefusal(batch, intent, earlier, refusal);
+                checkRefusal(batch, operation, intent, earlier, refusal);
                 loop.checkInvariant(
                     !isBlind || !(refusal instanceof CommitConflictException),
                     "P4: a blind append was refused for a conflict",
@@ -208,7 +211,40 @@ final class CheckedTable {
                   "P3: a batch lookup is wrong",
                   batch,
                   found);
+            })
+        .thenCompose(unused -> checkLastBatch(batch.writerId()));
+  }
+
+  private CompletableFuture<Void> checkLastBatch(String writerId) {
+    long earlierNumber = model.findLastBatchNumber(incarnation, writerId);
+    return table
+        .findLastBatch(writerId)
+        .thenCompose(
+            found -> {
+              long number = found.map(last -> last.batch().batchNumber()).orElse(-1L);
+              loop.checkInvariant(
+                  earlierNumber <= number
+                      && number <= model.findLastBatchNumber(incarnation, writerId),
+                  "P3: a writer's last batch is wrong",
+                  found);
+              return found.isPresent()
+                  ? checkUndoingRestore(found.get().version())
+                  : completedFuture(null);
             });
+  }
+
+  private CompletableFuture<Void> checkUndoingRestore(long version) {
+    long earlierHead = model.getHead().number();
+    return table
+        .findUndoingRestore(version)
+        .thenAccept(
+            restore ->
+                loop.checkInvariant(
+                    LongStream.rangeClosed(earlierHead, model.getHead().number())
+                        .anyMatch(head -> model.derivesFrom(head, version) == restore.isEmpty()),
+                    "P3: the restore that undid a commit is wrong",
+                    version,
+                    restore));
   }
 
   /** Checks that {@code files} belong to the snapshot's version and hold all matching rows. */
@@ -230,14 +266,16 @@ final class CheckedTable {
   }
 
   private Committed checkAcknowledgement(
-      BatchId batch, Intent intent, Version earlier, Committed committed) {
+      BatchId batch, String operation, Intent intent, Version earlier, Committed committed) {
     Version version = model.findBatch(incarnation, batch);
     loop.checkInvariant(
         version != null, "P1: an acknowledged commit is not in the log", batch, committed);
     if (version != null) {
       loop.checkInvariant(
-          version.number() == committed.version() && version.batch().equals(batch),
-          "P3: an acknowledgement names another version or source id",
+          version.number() == committed.version()
+              && version.batch().equals(batch)
+              && version.operation().equals(operation),
+          "P3: an acknowledgement names another version, source id or operation",
           batch,
           committed);
       loop.checkInvariant(
@@ -250,12 +288,22 @@ final class CheckedTable {
   }
 
   private void checkRefusal(
-      BatchId batch, Intent intent, Version earlier, CommitRefusedException refusal) {
+      BatchId batch,
+      String operation,
+      Intent intent,
+      Version earlier,
+      CommitRefusedException refusal) {
     loop.traceEvent(() -> client.node().name + " is refused: " + refusal);
-    if (refusal instanceof SourceIdMismatchException) {
+    if (refusal instanceof BatchReusedException reused) {
       Version version = model.findBatch(incarnation, batch);
       loop.checkInvariant(
-          version != null && !version.batch().equals(batch), "P3: false source mismatch", batch);
+          version != null
+              && version.number() == reused.getOriginalVersion()
+              && !(reused instanceof SourceIdMismatchException
+                  ? version.batch().equals(batch)
+                  : version.operation().equals(operation)),
+          "P3: a retry was refused as other work",
+          batch);
     } else {
       loop.checkInvariant(earlier == null, "a committed batch was refused", batch, refusal);
     }

@@ -151,6 +151,7 @@ final class Operations {
   private CompletableFuture<?> removeFile(DataFile file, BatchId batch) {
     Intent intent =
         cluster.model.createIntent(
+            "write",
             rows -> {
               List<Row> result = new ArrayList<>(rows);
               cluster.model.getRows(file.getPath()).forEach(result::remove);

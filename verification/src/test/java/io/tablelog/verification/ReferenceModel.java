@@ -22,7 +22,12 @@ import java.util.function.UnaryOperator;
  * commit's transaction serially on the rows, and checks that the commit's files hold the result.
  */
 final class ReferenceModel {
-  /** One committed version. {@code batch} is null for version 0. */
+  /**
+   * One committed version. {@code batch} is null for version 0.
+   *
+   * @param parentNumber the version that this one derives from: its predecessor, or the restored
+   *     one
+   */
   record Version(
       long number,
       long commitNanos,
@@ -31,17 +36,21 @@ final class ReferenceModel {
       Set<String> paths,
       List<Row> rows,
       BatchId batch,
+      String operation,
+      long parentNumber,
       Intent intent) {}
 
   /** What one commit request means. Its label travels in the entry's {@code operation}. */
   static final class Intent {
+    final String operation;
     final String label;
     final UnaryOperator<List<Row>> transaction;
     boolean refused;
     boolean committed;
 
-    private Intent(String label, UnaryOperator<List<Row>> transaction) {
-      this.label = label;
+    private Intent(String operation, int index, UnaryOperator<List<Row>> transaction) {
+      this.operation = operation;
+      this.label = operation + ": intent " + index;
       this.transaction = transaction;
     }
   }
@@ -52,7 +61,7 @@ final class ReferenceModel {
   private final EventLoop loop;
   private final StoredTable stored;
   private final List<Version> versions =
-      Lists.newArrayList(new Version(0, 0, 0, 0, Set.of(), List.of(), null, null));
+      Lists.newArrayList(new Version(0, 0, 0, 0, Set.of(), List.of(), null, "", 0, null));
   private final Map<BatchKey, Version> versionsByBatch = new HashMap<>();
   private final Map<String, Intent> intents = new HashMap<>();
   private final Map<String, List<Row>> rowsByPath = new HashMap<>();
@@ -67,8 +76,8 @@ final class ReferenceModel {
   }
 
   /** Registers a transaction, which maps all rows of the table to the rows after it. */
-  Intent createIntent(UnaryOperator<List<Row>> transaction) {
-    Intent intent = new Intent("intent-" + intents.size(), transaction);
+  Intent createIntent(String operation, UnaryOperator<List<Row>> transaction) {
+    Intent intent = new Intent(operation, intents.size(), transaction);
     intents.put(intent.label, intent);
     return intent;
   }
@@ -94,6 +103,24 @@ final class ReferenceModel {
   /** Returns the version that holds the batch, or null. */
   Version findBatch(long incarnation, BatchId batch) {
     return versionsByBatch.get(new BatchKey(incarnation, batch.writerId(), batch.batchNumber()));
+  }
+
+  /** Returns the highest batch number that the writer has committed, or -1. */
+  long findLastBatchNumber(long incarnation, String writerId) {
+    return versionsByBatch.keySet().stream()
+        .filter(key -> key.incarnation() == incarnation && key.writerId().equals(writerId))
+        .mapToLong(BatchKey::batchNumber)
+        .max()
+        .orElse(-1);
+  }
+
+  /** Returns whether version {@code number} derives from the commit {@code ancestorNumber}. */
+  boolean derivesFrom(long number, long ancestorNumber) {
+    long current = number;
+    while (current > ancestorNumber) {
+      current = getVersion(current).parentNumber();
+    }
+    return current == ancestorNumber;
   }
 
   List<Row> getRows(String path) {
@@ -153,6 +180,10 @@ final class ReferenceModel {
             paths,
             rows,
             batch,
+            intent == null ? entry.getOperation() : intent.operation,
+            entry.getData().getKind() == DataChange.Kind.RESTORE
+                ? entry.getData().getRestoredVersion()
+                : before.number(),
             intent);
     versions.add(version);
     BatchKey key =

@@ -118,7 +118,7 @@ final class RewriteJob {
 
   /** Commits, and after each of up to {@code redoCount} conflicts advances and tries again. */
   CompletableFuture<Committed> commitBatch(BatchId batch, int redoCount) {
-    Intent intent = cluster.model.createIntent(plan.transaction());
+    Intent intent = cluster.model.createIntent("write", plan.transaction());
     transaction.setOperation(intent.label);
     return Futures.recoverFailure(
         table.checkCommit(batch, intent, false, () -> transaction.commitBatch(batch)),

@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.message.Accepted;
@@ -58,26 +59,11 @@ sealed interface Decision {
 
   /** Answers {@code entry}, whose batch is already committed as {@code original}. */
   static Response answerRepeatedBatch(Entry entry, BatchRecord original) {
-    String sourceId = entry.getSourceId();
-    if (sourceId.isEmpty()
-        || original.getSourceId().isEmpty()
-        || sourceId.equals(original.getSourceId())) {
-      return new Response(
-          wrapAccepted(Accepted.newBuilder().setVersion(original.getVersion()).setDuplicate(true)));
-    }
-    return refuseCommit(
-        Refusals.createRefusal(
-                Refusal.Reason.SOURCE_MISMATCH,
-                "Batch %d of writerId=%s was committed as version %d with sourceId=%s, not sourceId=%s;"
-                    + " nothing was committed",
-                original.getKey().getBatchNumber(),
-                original.getKey().getWriterId(),
-                original.getVersion(),
-                original.getSourceId(),
-                sourceId)
-            .toBuilder()
-            .setVersion(original.getVersion())
-            .build());
+    Accepted.Builder duplicate =
+        Accepted.newBuilder().setVersion(original.getVersion()).setDuplicate(true);
+    return SourceIds.findMismatch(original, entry.getSourceId())
+        .map(Decision::refuseCommit)
+        .orElseGet(() -> new Response(wrapAccepted(duplicate)));
   }
 
   private static CommitResponse wrapAccepted(Accepted.Builder accepted) {

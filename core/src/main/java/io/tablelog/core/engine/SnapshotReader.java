@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.format.BatchKey;
-import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
@@ -200,25 +198,7 @@ final class SnapshotReader {
     if (request.getIncludesLeases()) {
       response.clearLeases().addAllLeases(state.getLeases().values());
     }
-    if (!request.hasBatch()) {
-      return completedFuture(response.build());
-    }
-    return findBatch(state, request.getBatch())
-        .thenApply(batch -> batch.map(response::setBatch).orElse(response).build());
-  }
-
-  private static CompletableFuture<Optional<BatchRecord>> findBatch(
-      TableState state, BatchKey key) {
-    Optional<BatchRecord> recent =
-        state.tail().listBatchesAfter(0).stream()
-            .filter(batch -> batch.getKey().equals(key))
-            .findFirst();
-    return recent.isPresent()
-        ? completedFuture(recent)
-        : state
-            .base()
-            .batches()
-            .lookUpBatch(key)
-            .thenApply(lookup -> Optional.ofNullable(lookup.record()));
+    return BatchReader.addBatchFields(request, state, log, response)
+        .thenApply(unused -> response.build());
   }
 }

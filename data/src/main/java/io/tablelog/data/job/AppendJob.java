@@ -21,7 +21,7 @@ public final class AppendJob extends Job {
   private final RowSource source;
 
   public AppendJob(Database database, Table table, RowSource source) {
-    super(table);
+    super(table, "append");
     this.database = database;
     this.source = source;
   }

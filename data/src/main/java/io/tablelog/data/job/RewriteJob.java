@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** A merge, delete or overwrite. */
 public final class RewriteJob extends Job {
   private final Database database;
-  private final String operation;
   private final RedoPolicy policy;
   private final Function<RewriteContext, Rewriter> rewriterFactory;
 
@@ -29,9 +28,8 @@ public final class RewriteJob extends Job {
       String operation,
       RedoPolicy policy,
       Function<RewriteContext, Rewriter> rewriterFactory) {
-    super(table);
+    super(table, operation);
     this.database = database;
-    this.operation = operation;
     this.policy = policy;
     this.rewriterFactory = rewriterFactory;
   }

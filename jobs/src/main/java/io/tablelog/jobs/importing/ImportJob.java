@@ -32,7 +32,7 @@ public final class ImportJob extends Job {
       Supplier<ImportSource> sourceSupplier,
       SourceInspector inspector,
       Map<TableDefinition, List<DataFile>> filesByDefinition) {
-    super(table);
+    super(table, "import");
     this.sourceSupplier = sourceSupplier;
     this.inspector = inspector;
     this.filesByDefinition = filesByDefinition;

@@ -35,7 +35,7 @@ final class SparkMergeJob extends Job {
   private final RedoPolicy policy;
 
   SparkMergeJob(TableVersion head, String sourceName, List<String> keyColumns, RedoPolicy policy) {
-    super(head.table());
+    super(head.table(), "merge");
     checkArgument(!keyColumns.isEmpty(), "Argument key must name at least one column");
     this.head = head;
     this.sourceName = sourceName;
@@ -51,7 +51,7 @@ final class SparkMergeJob extends Job {
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
     try (Transaction transaction = table.beginTransaction()) {
-      transaction.setOperation("merge");
+      transaction.setOperation(operation);
       RowJobs jobs = new RowJobs(head, transaction);
       List<Field> keys = keyColumns.stream().map(jobs.getVersion().getSchema()::getField).toList();
       List<DataFile> sourceFiles = stageSource(jobs);

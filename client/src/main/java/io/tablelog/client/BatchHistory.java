@@ -1,0 +1,101 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.batch.SourceIds;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.Refusal;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Looks up committed batches, and decides whether a request is a retry: it is if it has the writer
+ * id, batch number, source id and operation of a commit. The commit loop compares the first three.
+ * The operation is only in the original log entry, which is immutable and never deleted, so the
+ * client compares it afterwards.
+ */
+final class BatchHistory {
+  private final TableSession session;
+
+  BatchHistory(TableSession session) {
+    this.session = session;
+  }
+
+  CompletableFuture<Optional<CommittedBatch>> findBatch(BatchId batch) {
+    return lookUpBatch(batch)
+        .thenApply(
+            response ->
+                response.hasBatch()
+                    ? Optional.of(
+                        new CommittedBatch(
+                            batch.withSourceId(response.getBatch().getSourceId()),
+                            response.getBatch().getVersion()))
+                    : Optional.empty());
+  }
+
+  CompletableFuture<Optional<CommittedBatch>> findLastBatch(String writerId) {
+    return lookUpBatch(BatchId.of(writerId, 0))
+        .thenCompose(
+            response -> {
+              checkState(
+                  response.hasMaximumBatchNumber(),
+                  "The server of table %s cannot look up the last batch of writerId=%s; upgrade the servers before their clients",
+                  session.getName(),
+                  writerId);
+              return response.getMaximumBatchNumber() < 0
+                  ? completedFuture(Optional.empty())
+                  : findBatch(BatchId.of(writerId, response.getMaximumBatchNumber()));
+            });
+  }
+
+  CompletableFuture<Optional<Committed>> findDuplicate(BatchId batch, String operation) {
+    return lookUpBatch(batch)
+        .thenCompose(
+            response -> {
+              if (!response.hasBatch()) {
+                return completedFuture(Optional.empty());
+              }
+              BatchRecord original = response.getBatch();
+              Optional<Refusal> mismatch = SourceIds.findMismatch(original, batch.sourceId());
+              if (mismatch.isPresent()) {
+                throw Failures.translateRefusal(mismatch.get());
+              }
+              return confirmDuplicate(batch, operation, original.getVersion())
+                  .thenApply(Optional::of);
+            });
+  }
+
+  private CompletableFuture<ReadResponse> lookUpBatch(BatchId batch) {
+    return session.sendRead(
+        ReadRequest.newBuilder().setBatch(batch.toKey(session.getIncarnation())));
+  }
+
+  /** Returns the duplicate of {@code batch} in {@code version}, unless its operation differs. */
+  CompletableFuture<Committed> confirmDuplicate(BatchId batch, String operation, long version) {
+    Committed duplicate = new Committed(version, true);
+    if (batch.isGenerated()) {
+      return completedFuture(duplicate);
+    }
+    return new ChangeReader(session)
+        .readHistory(version - 1, version)
+        .thenApply(
+            page -> {
+              String original = page.items().get(0).operation();
+              if (!removeComment(original).equals(removeComment(operation))) {
+                throw new OperationMismatchException(
+                    "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"
+                        .formatted(
+                            batch.batchNumber(), batch.writerId(), version, original, operation),
+                    version);
+              }
+              return duplicate;
+            });
+  }
+
+  private static String removeComment(String operation) {
+    return operation.split(":", 2)[0];
+  }
+}

@@ -1,0 +1,96 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendBatch;
+import static io.tablelog.client.TestFiles.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.cleanup.CleanupOptions;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RetryTest extends DirectModeFixture {
+  private static final BatchId BATCH = BatchId.of("writer", 7).withSourceId("offsets 0-9");
+
+  @Test
+  void refusesBatchOfAnotherOperation() {
+    long version = appendBatch(table, BATCH).version();
+    try (Transaction deletion = table.beginTransaction()) {
+      deletion.removeFiles(listFiles(table));
+      assertThatThrownBy(() -> deletion.commitBatch(BATCH))
+          .isInstanceOfSatisfying(
+              OperationMismatchException.class,
+              mismatch -> assertThat(mismatch.getOriginalVersion()).isEqualTo(version));
+    }
+    assertThatThrownBy(() -> table.restoreVersion(1, BATCH))
+        .hasMessageContaining("version %s by operation=append, not operation=restore", version);
+    assertThat(listFiles(table)).hasSize(1);
+  }
+
+  @Test
+  void ignoresCommentOfOperation() {
+    long version = appendBatch(table, BATCH).version();
+    try (Append retry = table.beginAppend()) {
+      addFiles(retry, "a", 1);
+      retry.setOperation("append: attempt 2");
+      assertThat(retry.commitBatch(BATCH)).isEqualTo(new Committed(version, true));
+    }
+  }
+
+  @Test
+  void findsDuplicateByRuleOfCommit() {
+    assertThat(table.findDuplicate(BATCH, "append")).isEmpty();
+    Committed expected = new Committed(appendBatch(table, BATCH).version(), true);
+    assertThat(table.findDuplicate(BATCH, "append")).contains(expected);
+    assertThat(table.findDuplicate(BATCH.withSourceId(""), "append")).contains(expected);
+    assertThatThrownBy(() -> table.findDuplicate(BATCH, "delete"))
+        .isInstanceOf(OperationMismatchException.class);
+    assertThatThrownBy(() -> table.findDuplicate(BATCH.withSourceId("other"), "append"))
+        .isInstanceOf(SourceIdMismatchException.class);
+  }
+
+  @Test
+  void findsHighestBatchInCheckpointAndLogTail() {
+    CommittedBatch stored = new CommittedBatch(BATCH, appendBatch(table, BATCH).version());
+    assertThat(table.writeCheckpoint()).isTrue();
+    assertThat(appendBatch(table, BatchId.of("writer", 3)).duplicate()).isFalse();
+    assertThat(table.findLastBatch("writer")).contains(stored);
+    assertThat(table.findLastBatch("write")).isEmpty();
+
+    BatchId next = BatchId.of("writer", 9);
+    CommittedBatch recent = new CommittedBatch(next, appendBatch(table, next).version());
+    assertThat(table.findLastBatch("writer")).contains(recent);
+  }
+
+  @Test
+  void followsRestoresOfRestores() {
+    long first = appendBatch(table, BatchId.of("writer", 1)).version();
+    long second = appendBatch(table, BatchId.of("writer", 2)).version();
+    long undo = table.restoreVersion(first).version();
+    assertThat(table.findUndoingRestore(first)).isEmpty();
+    assertThat(table.findUndoingRestore(second)).hasValue(undo);
+
+    long third = appendBatch(table, BatchId.of("writer", 3)).version();
+    long redo = table.restoreVersion(second).version();
+    assertThat(table.findUndoingRestore(second)).isEmpty();
+    assertThat(table.findUndoingRestore(third)).hasValue(redo);
+
+    table.restoreVersion(third);
+    assertThat(table.findUndoingRestore(second)).hasValue(undo);
+    assertThat(table.findUndoingRestore(third)).isEmpty();
+  }
+
+  @Test
+  void findsRestoreAfterItExpired() {
+    long version = appendBatch(table, BATCH).version();
+    long undo = table.restoreVersion(1).version();
+    for (int batchNumber = 0;
+        table.getSnapshot().getOldestRetainedVersion() <= undo;
+        batchNumber++) {
+      assertThat(appendBatch(table, BatchId.of("other", batchNumber)).duplicate()).isFalse();
+      table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+    }
+    assertThat(table.findUndoingRestore(version)).hasValue(undo);
+  }
+}

@@ -1,0 +1,33 @@
+package io.tablelog.core.batch;
+
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.message.Refusal;
+import java.util.Optional;
+
+/** The rule that a retry of a batch has the source id of the original, if both have one. */
+public final class SourceIds {
+  private SourceIds() {}
+
+  /** Returns the refusal of a request that repeats {@code original} with another source id. */
+  public static Optional<Refusal> findMismatch(BatchRecord original, String sourceId) {
+    if (sourceId.isEmpty()
+        || original.getSourceId().isEmpty()
+        || sourceId.equals(original.getSourceId())) {
+      return Optional.empty();
+    }
+    String message =
+        "Batch %s of writerId=%s was committed as version %s with sourceId=%s, not sourceId=%s; nothing was committed"
+            .formatted(
+                original.getKey().getBatchNumber(),
+                original.getKey().getWriterId(),
+                original.getVersion(),
+                original.getSourceId(),
+                sourceId);
+    return Optional.of(
+        Refusal.newBuilder()
+            .setReason(Refusal.Reason.SOURCE_MISMATCH)
+            .setMessage(message)
+            .setVersion(original.getVersion())
+            .build());
+  }
+}

@@ -1,0 +1,80 @@
+package io.tablelog.core.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.RestoreList;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.TableState;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the parts of a read request that tell a resumed job what became of its batches. */
+final class BatchReader {
+  private static final int READ_CONCURRENCY = 16;
+
+  private BatchReader() {}
+
+  /** Sets the batch fields and the restores of {@code response}, if {@code request} asks. */
+  static CompletableFuture<Void> addBatchFields(
+      ReadRequest request, TableState state, LogReader log, ReadResponse.Builder response) {
+    CompletableFuture<Void> added =
+        request.hasBatch() ? addBatch(state, request.getBatch(), response) : completedFuture(null);
+    return request.getIncludesRestores()
+        ? added.thenCompose(unused -> listRestores(state, log)).thenAccept(response::setRestores)
+        : added;
+  }
+
+  private static CompletableFuture<Void> addBatch(
+      TableState state, BatchKey key, ReadResponse.Builder response) {
+    return state
+        .base()
+        .batches()
+        .lookUpBatch(key)
+        .thenAccept(
+            stored -> {
+              BatchRecord found = stored.record();
+              long maximumBatchNumber = stored.maximumBatchNumber();
+              for (BatchRecord recent : state.tail().listBatchesAfter(0)) {
+                BatchKey recentKey = recent.getKey();
+                if (recentKey.getIncarnation() == key.getIncarnation()
+                    && recentKey.getWriterId().equals(key.getWriterId())) {
+                  maximumBatchNumber = Math.max(maximumBatchNumber, recentKey.getBatchNumber());
+                  found = recentKey.getBatchNumber() == key.getBatchNumber() ? recent : found;
+                }
+              }
+              response.setMaximumBatchNumber(maximumBatchNumber);
+              if (found != null) {
+                response.setBatch(found);
+              }
+            });
+  }
+
+  private static CompletableFuture<RestoreList> listRestores(TableState state, LogReader log) {
+    RestoreList.Builder list =
+        RestoreList.newBuilder()
+            .setAfterVersion(
+                state.getHeader().getCleanupProgress().getDeletedThrough().getVersion());
+    return Futures.mapConcurrently(
+            state.getHeader().getRestoreSequencesList(), READ_CONCURRENCY, log::readFile)
+        .thenApply(
+            files -> {
+              for (LogFile file : files) {
+                for (Entry entry : file.getEntries()) {
+                  if (entry.getData().getKind() == DataChange.Kind.RESTORE) {
+                    list.addRestoresBuilder()
+                        .setVersion(entry.getVersion())
+                        .setRestoredVersion(entry.getData().getRestoredVersion());
+                  }
+                }
+              }
+              return list.build();
+            });
+  }
+}
