@@ -123,6 +123,7 @@ class TransactionTest extends DirectModeFixture {
     appendBatch(table, BatchId.of("job", 1));
     try (Transaction rerun = table.beginTransaction()) {
       rerun.removeFiles(rerun.scanFiles(hasTag("a")));
+      rerun.setOperation("append");
       assertThat(rerun.commitBatch(BatchId.of("job", 1)).duplicate()).isTrue();
     }
     assertThat(listFiles(table)).hasSize(3);

@@ -108,8 +108,12 @@ final class CheckedTable {
   }
 
   CompletableFuture<PreparedAppend> prepareAppend(List<Row> rows) {
+    return prepareAppend("append", rows);
+  }
+
+  CompletableFuture<PreparedAppend> prepareAppend(String operation, List<Row> rows) {
     Intent intent =
-        model.createIntent("append", before -> Lists.newArrayList(Iterables.concat(before, rows)));
+        model.createIntent(operation, before -> Lists.newArrayList(Iterables.concat(before, rows)));
     return table
         .beginAppend()
         .thenCompose(

@@ -39,7 +39,10 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
       Version version = cluster.model.getVersion(loop.random.nextLong(table.incarnation, head) + 1);
       if (!version.batch().isGenerated()) {
-        loop.awaitResult(table.appendRows(version.batch(), ROWS));
+        loop.awaitResult(
+            table
+                .prepareAppend(version.operation(), ROWS)
+                .thenCompose(rerun -> rerun.commitBatch(version.batch())));
       }
     }
     Verification verification = loop.awaitResult(client.getEngine().verifyTable());
