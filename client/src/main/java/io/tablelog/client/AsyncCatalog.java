@@ -9,9 +9,9 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.LeaseTarget;
-import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
@@ -89,39 +89,25 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<AsyncTable> createTable(String name, TableDefinition definition) {
-    HandleService service = createService(name, scheduler);
-    return readHead(service, name)
-        .thenCompose(
-            head -> {
-              if (head.getExists()) {
-                throw new TableExistsException("Table %s exists already".formatted(name));
-              }
-              TableSession creator =
-                  createSession(
-                      new LeaseTarget(scheduler, service, name, head.getIncarnation()),
-                      service,
-                      0,
-                      0,
-                      definition);
-              CommitRequest.Builder request = CommitRequest.newBuilder();
-              request.getRecordBuilder().getEntryBuilder().setCreate(definition.toProto());
-              return creator
-                  .sendCommit(
-                      creator.labelRequest(
-                          request,
-                          BatchId.generateBatchId(scheduler.createUniqueId(), 0),
-                          "create"))
-                  .thenApply(Committed::version)
-                  .thenApply(
-                      version ->
-                          createHandle(
-                              createSession(
-                                  new LeaseTarget(scheduler, service, name, version),
-                                  service,
-                                  version,
-                                  version,
-                                  definition)));
-            });
+    return createCreator(name).createEmpty(definition).thenApply(this::createHandle);
+  }
+
+  public CompletableFuture<TableCreation> beginCreate(String name, TableDefinition definition) {
+    return createCreator(name).beginCreation(TableCreator.Mode.CREATE, definition);
+  }
+
+  public CompletableFuture<TableCreation> beginReplace(String name, TableDefinition definition) {
+    return createCreator(name).beginCreation(TableCreator.Mode.REPLACE, definition);
+  }
+
+  public CompletableFuture<TableCreation> beginCreateOrReplace(
+      String name, TableDefinition definition) {
+    return createCreator(name).beginCreation(TableCreator.Mode.CREATE_OR_REPLACE, definition);
+  }
+
+  public CompletableFuture<Optional<Committed>> findCreation(
+      String name, BatchId batch, String operation) {
+    return createCreator(name).findCreation(batch, operation);
   }
 
   public CompletableFuture<AsyncTable> loadTable(String name) {
@@ -170,7 +156,7 @@ public final class AsyncCatalog {
             readHead(service, name)
                 .thenCompose(
                     head -> {
-                      if (head.getVersion() == 0) {
+                      if (head.getLogSequence() == 0) {
                         throw createNotFoundException(name);
                       }
                       return Cleaner.runPass(engine, service, name, scheduler, options);
@@ -202,7 +188,7 @@ public final class AsyncCatalog {
                     .thenApply(
                         head -> {
                           checkArgument(
-                              head.getVersion() == 0,
+                              head.getLogSequence() == 0,
                               "Cannot import %s: it has files inside table %s",
                               location,
                               name);
@@ -239,16 +225,25 @@ public final class AsyncCatalog {
         denied -> completedFuture(Optional.empty()));
   }
 
-  private static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
+  static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
     return Failures.callTranslated(
         () ->
             service.readSnapshot(
                 ReadRequest.newBuilder().setTable(TableNames.validateName(name)).build()));
   }
 
-  private TableNotFoundException createNotFoundException(String name) {
+  TableNotFoundException createNotFoundException(String name) {
     return new TableNotFoundException(
         "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
+  }
+
+  CompletableFuture<HeldLease> openTransactionLease(LeaseTarget target) {
+    return Failures.callTranslated(
+        () -> leases.openLease(target, HeldLease.Kind.TRANSACTION, settings.leaseTimeout()));
+  }
+
+  private TableCreator createCreator(String name) {
+    return new TableCreator(this, scheduler, createService(name, scheduler), name);
   }
 
   private HandleService createService(String name, Scheduler handleScheduler) {
@@ -269,7 +264,7 @@ public final class AsyncCatalog {
                     + " or from a server");
   }
 
-  private TableSession createSession(
+  TableSession createSession(
       LeaseTarget target,
       HandleService service,
       long version,

@@ -45,7 +45,7 @@ public final class AsyncTable {
   private final AsyncCatalog catalog;
   private final TableSession session;
   private final LeaseManager leases;
-  private final Duration leaseTimeout;
+
   private final RotatingLease appendLease;
 
   AsyncTable(
@@ -53,7 +53,6 @@ public final class AsyncTable {
     this.catalog = catalog;
     this.session = session;
     this.leases = leases;
-    this.leaseTimeout = leaseTimeout;
     this.appendLease = new RotatingLease(leases, session.getLeaseTarget(), leaseTimeout);
   }
 
@@ -70,7 +69,7 @@ public final class AsyncTable {
   }
 
   public String getLocation() {
-    return catalog.getObjectStore().getLocation(getName());
+    return session.getLocation();
   }
 
   public String getLocation(DataFile file) {
@@ -113,10 +112,7 @@ public final class AsyncTable {
   public CompletableFuture<AsyncTransaction> beginTransaction(Snapshot snapshot) {
     return Futures.callOperation(
         () -> {
-          checkArgument(
-              snapshot.belongsTo(session),
-              "The snapshot belongs to another table than %s",
-              getName());
+          snapshot.checkOrigin(session, session.getIncarnation());
           return openTransaction(lease -> completedFuture(snapshot));
         });
   }
@@ -246,10 +242,8 @@ public final class AsyncTable {
 
   private CompletableFuture<AsyncTransaction> openTransaction(
       Function<HeldLease, CompletableFuture<Snapshot>> readSnapshot) {
-    return Failures.callTranslated(
-            () ->
-                leases.openLease(
-                    session.getLeaseTarget(), HeldLease.Kind.TRANSACTION, leaseTimeout))
+    return catalog
+        .openTransactionLease(session.getLeaseTarget())
         .thenCompose(
             lease ->
                 readSnapshot

@@ -6,12 +6,15 @@ import static com.google.common.base.Preconditions.checkState;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.AlterTable;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The non-blocking form of {@link Transaction}, whose methods state the contracts. Callbacks of its
@@ -29,11 +33,15 @@ import java.util.concurrent.CompletableFuture;
 public final class AsyncTransaction {
   private final TableSession session;
   private final HeldLease lease;
+
+  /** Its lock also guards the fields below, so no read is recorded while a request is built. */
   private final PendingCommit commit;
+
   private final Set<BoundPredicate> reads = new LinkedHashSet<>();
   private final Set<BoundPredicate> compactionScans = new LinkedHashSet<>();
   private Snapshot snapshot;
   private long restoredVersion;
+  private @Nullable AlterTable alteration;
 
   AsyncTransaction(TableSession session, HeldLease lease, Snapshot snapshot) {
     this.session = session;
@@ -42,22 +50,49 @@ public final class AsyncTransaction {
     this.snapshot = snapshot;
   }
 
-  public synchronized Snapshot getSnapshot() {
-    long version = snapshot.getVersion();
-    return snapshot.withScanListener(predicate -> recordBoundRead(version, predicate));
+  public Snapshot getSnapshot() {
+    synchronized (commit) {
+      long version = snapshot.getVersion();
+      return snapshot.withScanListener(predicate -> recordBoundRead(version, predicate));
+    }
   }
 
   public CompletableFuture<List<DataFile>> scanFiles(Predicate predicate) {
     return getSnapshot().scanFilesAsync(predicate);
   }
 
-  public synchronized void recordRead(Predicate predicate) {
-    recordBoundRead(snapshot.getVersion(), snapshot.bindPredicate(predicate));
+  public void recordRead(Predicate predicate) {
+    synchronized (commit) {
+      recordBoundRead(snapshot.getVersion(), snapshot.bindPredicate(predicate));
+    }
   }
 
   public CompletableFuture<List<DataFile>> scanFilesForCompaction(Predicate predicate) {
     return Futures.callOperation(
         () -> getSnapshot().withScanListener(this::recordCompactionScan).scanFilesAsync(predicate));
+  }
+
+  public TableDefinition getDefinition() {
+    synchronized (commit) {
+      return alteration == null
+          ? snapshot.getDefinition()
+          : TableDefinition.fromProto(alteration.getDefinition());
+    }
+  }
+
+  public void setSchemaChanges(List<SchemaChange> changes) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      TableDefinition altered =
+          snapshot.getDefinition().applyChanges(changes.toArray(SchemaChange[]::new));
+      alteration =
+          altered.equals(snapshot.getDefinition())
+              ? null
+              : AlterTable.newBuilder()
+                  .setBaseDefinitionVersion(snapshot.getDefinitionVersion())
+                  .setDefinition(altered.toProto())
+                  .build();
+    }
   }
 
   public FileAllocator getFileAllocator() {
@@ -141,9 +176,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {
-    // Built outside the commit's lock, which is always taken after this object's lock.
-    CommitRequest.Builder request = createRequest();
-    return commit.sendRequest(batch, () -> request);
+    return commit.sendRequest(batch, this::createRequest);
   }
 
   public CompletableFuture<Committed> commitWithoutBatchId() {
@@ -155,87 +188,103 @@ public final class AsyncTransaction {
     return commit.close();
   }
 
-  synchronized void setRestoredVersion(long version) {
-    restoredVersion = version;
+  void setRestoredVersion(long version) {
+    synchronized (commit) {
+      restoredVersion = version;
+    }
   }
 
-  private synchronized void recordBoundRead(long version, BoundPredicate predicate) {
-    commit.checkModifiable();
-    checkState(
-        version == snapshot.getVersion(),
-        "The transaction has advanced from version %s to %s",
-        version,
-        snapshot.getVersion());
-    checkState(compactionScans.isEmpty(), "A compaction cannot record reads");
-    reads.add(predicate);
+  private void recordBoundRead(long version, BoundPredicate predicate) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      checkState(
+          version == snapshot.getVersion(),
+          "The transaction has advanced from version %s to %s",
+          version,
+          snapshot.getVersion());
+      checkState(compactionScans.isEmpty(), "A compaction cannot record reads");
+      reads.add(predicate);
+    }
   }
 
-  private synchronized void recordCompactionScan(BoundPredicate predicate) {
-    commit.checkModifiable();
-    checkState(reads.isEmpty(), "A transaction that has recorded reads cannot become a compaction");
-    compactionScans.add(predicate);
+  private void recordCompactionScan(BoundPredicate predicate) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      checkState(
+          reads.isEmpty(), "A transaction that has recorded reads cannot become a compaction");
+      compactionScans.add(predicate);
+    }
   }
 
-  private synchronized CommitRequest.Builder createRequest() {
-    CommitRequest.Builder request =
-        CommitRequest.newBuilder().setReadVersion(snapshot.getVersion());
-    reads.forEach(predicate -> request.addReadPredicates(predicate.toProto()));
-    DataChange.Kind kind =
-        restoredVersion != 0
-            ? DataChange.Kind.RESTORE
-            : compactionScans.isEmpty() ? DataChange.Kind.WRITE : DataChange.Kind.COMPACTION;
-    request
-        .getRecordBuilder()
-        .getEntryBuilder()
-        .getDataBuilder()
-        .setKind(kind)
-        .setRestoredVersion(restoredVersion)
-        .setTransactionLeaseId(lease.getId());
-    return request;
+  private CommitRequest.Builder createRequest() {
+    synchronized (commit) {
+      CommitRequest.Builder request =
+          CommitRequest.newBuilder().setReadVersion(snapshot.getVersion());
+      reads.forEach(predicate -> request.addReadPredicates(predicate.toProto()));
+      if (alteration != null) {
+        request.setAlteration(alteration);
+      }
+      DataChange.Kind kind =
+          restoredVersion != 0
+              ? DataChange.Kind.RESTORE
+              : compactionScans.isEmpty() ? DataChange.Kind.WRITE : DataChange.Kind.COMPACTION;
+      request
+          .getRecordBuilder()
+          .getEntryBuilder()
+          .getDataBuilder()
+          .setKind(kind)
+          .setRestoredVersion(restoredVersion)
+          .setTransactionLeaseId(lease.getId());
+      return request;
+    }
   }
 
-  private synchronized CompletableFuture<List<Change>> advanceTo(Snapshot head) {
-    commit.checkModifiable();
-    long readVersion = snapshot.getVersion();
-    int readCount = reads.size();
-    BoundPredicate readSet = BoundPredicate.or(reads);
-    BoundPredicate scanned =
-        compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
-    Set<DataFile> removed = new HashSet<>(commit.getRemovedFiles());
-    BoundPredicate filter =
-        removed.stream().allMatch(scanned::mayMatch) ? scanned : BoundPredicate.ALWAYS_TRUE;
-    boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
-    java.util.function.Predicate<DataFile> isRelevant =
-        file -> readsAll || removed.contains(file) || readSet.mayMatch(file);
-    List<Change> changes = new ArrayList<>();
-    return new ChangeReader(session)
-        .forEachChange(
-            readVersion,
-            head.getVersion(),
-            filter,
-            change -> {
-              Change reduced =
-                  new Change(
-                      change.entry(),
-                      change.addedFiles().stream().filter(isRelevant).toList(),
-                      change.removedFiles().stream().filter(isRelevant).toList());
-              if (ChangeReader.hasEffect(reduced)) {
-                changes.add(reduced);
-              }
-            })
-        .thenApply(
-            unused -> {
-              finishAdvance(readVersion, readCount, head);
-              return Collections.unmodifiableList(changes);
-            });
+  private CompletableFuture<List<Change>> advanceTo(Snapshot head) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      long readVersion = snapshot.getVersion();
+      int readCount = reads.size();
+      BoundPredicate readSet = BoundPredicate.or(reads);
+      BoundPredicate scanned =
+          compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
+      Set<DataFile> removed = new HashSet<>(commit.getRemovedFiles());
+      BoundPredicate filter =
+          removed.stream().allMatch(scanned::mayMatch) ? scanned : BoundPredicate.ALWAYS_TRUE;
+      boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
+      java.util.function.Predicate<DataFile> isRelevant =
+          file -> readsAll || removed.contains(file) || readSet.mayMatch(file);
+      List<Change> changes = new ArrayList<>();
+      return new ChangeReader(session)
+          .forEachChange(
+              readVersion,
+              head.getVersion(),
+              filter,
+              change -> {
+                Change reduced =
+                    new Change(
+                        change.entry(),
+                        change.addedFiles().stream().filter(isRelevant).toList(),
+                        change.removedFiles().stream().filter(isRelevant).toList());
+                if (ChangeReader.hasEffect(reduced)) {
+                  changes.add(reduced);
+                }
+              })
+          .thenApply(
+              unused -> {
+                finishAdvance(readVersion, readCount, head);
+                return Collections.unmodifiableList(changes);
+              });
+    }
   }
 
-  private synchronized void finishAdvance(long readVersion, int readCount, Snapshot head) {
-    commit.checkModifiable();
-    // A read recorded meanwhile would move to the new version without its changes being reported.
-    checkState(
-        snapshot.getVersion() == readVersion && reads.size() == readCount,
-        "The transaction was used while advance() was running");
-    snapshot = head;
+  private void finishAdvance(long readVersion, int readCount, Snapshot head) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      // A read recorded meanwhile would move to the new version without its changes being reported.
+      checkState(
+          snapshot.getVersion() == readVersion && reads.size() == readCount,
+          "The transaction was used while advance() was running");
+      snapshot = head;
+    }
   }
 }

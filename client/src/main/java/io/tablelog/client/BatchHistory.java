@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.service.TableService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,18 +56,23 @@ final class BatchHistory {
   CompletableFuture<Optional<Committed>> findDuplicate(BatchId batch, String operation) {
     return lookUpBatch(batch)
         .thenCompose(
-            response -> {
-              if (!response.hasBatch()) {
-                return completedFuture(Optional.empty());
-              }
-              BatchRecord original = response.getBatch();
-              Optional<Refusal> mismatch = SourceIds.findMismatch(original, batch.sourceId());
-              if (mismatch.isPresent()) {
-                throw Failures.translateRefusal(mismatch.get());
-              }
-              return confirmDuplicate(batch, operation, original.getVersion())
-                  .thenApply(Optional::of);
-            });
+            response ->
+                findDuplicate(session.getService(), session.getName(), response, batch, operation));
+  }
+
+  /** Applies the retry rule to {@code response}, which answers a lookup of {@code batch}. */
+  static CompletableFuture<Optional<Committed>> findDuplicate(
+      TableService service, String table, ReadResponse response, BatchId batch, String operation) {
+    if (!response.hasBatch()) {
+      return completedFuture(Optional.empty());
+    }
+    BatchRecord original = response.getBatch();
+    Optional<Refusal> mismatch = SourceIds.findMismatch(original, batch.sourceId());
+    if (mismatch.isPresent()) {
+      throw Failures.translateRefusal(mismatch.get());
+    }
+    return confirmDuplicate(service, table, batch, operation, original.getVersion())
+        .thenApply(Optional::of);
   }
 
   private CompletableFuture<ReadResponse> lookUpBatch(BatchId batch) {
@@ -74,16 +81,22 @@ final class BatchHistory {
   }
 
   /** Returns the duplicate of {@code batch} in {@code version}, unless its operation differs. */
-  CompletableFuture<Committed> confirmDuplicate(BatchId batch, String operation, long version) {
+  static CompletableFuture<Committed> confirmDuplicate(
+      TableService service, String table, BatchId batch, String operation, long version) {
     Committed duplicate = new Committed(version, true);
     if (batch.isGenerated()) {
       return completedFuture(duplicate);
     }
-    return new ChangeReader(session)
-        .readHistory(version - 1, version)
+    return service
+        .readChanges(
+            ChangesRequest.newBuilder()
+                .setTable(table)
+                .setAfterVersion(version - 1)
+                .setThroughVersion(version)
+                .build())
         .thenApply(
             page -> {
-              String original = page.items().get(0).operation();
+              String original = page.getEntries(0).getEntry().getOperation();
               if (!removeComment(original).equals(removeComment(operation))) {
                 throw new OperationMismatchException(
                     "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"

@@ -7,6 +7,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -43,9 +44,45 @@ public final class Catalog implements AutoCloseable {
    * Creates an empty table.
    *
    * @throws TableExistsException if the name is in use
+   * @throws IllegalArgumentException if the table's location holds other objects
    */
   public Table createTable(String name, TableDefinition definition) {
     return new Table(Blocking.awaitCommit(catalog.createTable(name, definition)), this);
+  }
+
+  /**
+   * Begins to create a table with its first files.
+   *
+   * @throws TableExistsException if the name is in use; a rerun calls {@link #findCreation} first
+   * @throws IllegalArgumentException if the table's location holds other objects
+   */
+  public TableCreation beginCreate(String name, TableDefinition definition) {
+    return Blocking.awaitResult(catalog.beginCreate(name, definition));
+  }
+
+  /**
+   * Begins to replace a table's definition and rows.
+   *
+   * @throws TableNotFoundException if there is no such table
+   */
+  public TableCreation beginReplace(String name, TableDefinition definition) {
+    return Blocking.awaitResult(catalog.beginReplace(name, definition));
+  }
+
+  /** Begins as {@link #beginReplace} if the table exists, and otherwise as {@link #beginCreate}. */
+  public TableCreation beginCreateOrReplace(String name, TableDefinition definition) {
+    return Blocking.awaitResult(catalog.beginCreateOrReplace(name, definition));
+  }
+
+  /**
+   * Returns the original commit if a {@link TableCreation} of {@code name} has committed {@code
+   * batch}, even if that table has since been dropped or replaced.
+   *
+   * @param operation as in {@link TableWrite#setOperation}; a creation's default is "create"
+   * @throws BatchReusedException if the batch is committed with another operation or source id
+   */
+  public Optional<Committed> findCreation(String name, BatchId batch, String operation) {
+    return Blocking.awaitResult(catalog.findCreation(name, batch, operation));
   }
 
   /**

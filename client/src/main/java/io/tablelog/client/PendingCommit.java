@@ -90,7 +90,10 @@ final class PendingCommit {
         : FileSets.stageFiles(files, new PartWriter(session.getParts(), lease::allocateUpload));
   }
 
-  /** Commits the files in the request that {@code template} starts. */
+  /**
+   * Commits the files in the request that {@code template} starts. The template runs under this
+   * object's lock, so whatever else that lock guards is frozen together with the files.
+   */
   CompletableFuture<Committed> sendRequest(
       BatchId batch, Supplier<CommitRequest.Builder> template) {
     return Futures.callOperation(

@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
@@ -118,8 +120,15 @@ public final class Snapshot {
     return predicate.bindToSchema(definition.getSchema());
   }
 
-  boolean belongsTo(TableSession other) {
-    return session.getName().equals(other.getName()) && getIncarnation() == other.getIncarnation();
+  /** Throws unless this is a version of {@code incarnation} of the table of {@code other}. */
+  void checkOrigin(TableSession other, long incarnation) {
+    checkArgument(
+        session.getLocation().equals(other.getLocation()) && getIncarnation() == incarnation,
+        "The snapshot belongs to another table: it has location=%s and incarnation=%s, expected location=%s and incarnation=%s",
+        session.getLocation(),
+        getIncarnation(),
+        other.getLocation(),
+        incarnation);
   }
 
   private BoundPredicate beginScan(Predicate predicate) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
@@ -37,6 +38,9 @@ import java.util.function.Supplier;
  * the handle's reads and entries pass through it. Thread-safe.
  */
 final class TableSession {
+  /** The incarnation of a session that creates a table. Its batches outlive every incarnation. */
+  static final long NO_INCARNATION = 0;
+
   /** As a staleness bound, accepts any version from the request's minimum on. */
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
 
@@ -73,6 +77,10 @@ final class TableSession {
 
   String getName() {
     return target.table();
+  }
+
+  String getLocation() {
+    return CharMatcher.is('/').trimTrailingFrom(parts.getObjectStore().getLocation(""));
   }
 
   long getIncarnation() {
@@ -181,8 +189,12 @@ final class TableSession {
   private CompletableFuture<Committed> recordCommit(Entry entry, Accepted accepted) {
     highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
     return accepted.getDuplicate()
-        ? new BatchHistory(this)
-            .confirmDuplicate(BatchId.fromEntry(entry), entry.getOperation(), accepted.getVersion())
+        ? BatchHistory.confirmDuplicate(
+            service,
+            getName(),
+            BatchId.fromEntry(entry),
+            entry.getOperation(),
+            accepted.getVersion())
         : completedFuture(new Committed(accepted.getVersion(), false));
   }
 

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One commit in preparation. Its files stay invisible until it commits. Thread-safe. */
-public sealed interface TableWrite extends AutoCloseable permits Append, Transaction {
+public sealed interface TableWrite extends AutoCloseable
+    permits Append, TableCreation, Transaction {
   /** Returns the definition that new files must follow. */
   TableDefinition getDefinition();
 

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
 import java.util.Collection;
@@ -55,6 +56,15 @@ public final class Transaction implements TableWrite {
     return Blocking.awaitResult(transaction.scanFilesForCompaction(predicate));
   }
 
+  /**
+   * Makes the commit also apply {@code changes} to the read version's definition, atomically, and
+   * replaces those of an earlier call. New files follow the result, {@link #getDefinition}. The
+   * commit conflicts with any other change of the definition.
+   */
+  public void setSchemaChanges(SchemaChange... changes) {
+    transaction.setSchemaChanges(List.of(changes));
+  }
+
   /** Removes files that a scan returned. */
   public void removeFiles(Collection<DataFile> files) {
     transaction.removeFiles(files);
@@ -106,7 +116,7 @@ public final class Transaction implements TableWrite {
 
   @Override
   public TableDefinition getDefinition() {
-    return getSnapshot().getDefinition();
+    return transaction.getDefinition();
   }
 
   @Override

@@ -15,9 +15,13 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** An in-memory store. Every future is complete when its method returns. */
 public final class MemoryObjectStore implements ObjectStore {
+  private static final AtomicLong STORE_COUNT = new AtomicLong();
+
+  private final String rootLocation = "memory://" + STORE_COUNT.incrementAndGet() + "/";
   private final NavigableMap<String, StoredObject> objects =
       new ConcurrentSkipListMap<>(ObjectKeys.ORDER);
   private final InstantSource clock;
@@ -125,7 +129,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public String getLocation(String key) {
-    return "memory:///" + ObjectKeys.validatePrefix(key);
+    return rootLocation + ObjectKeys.validatePrefix(key);
   }
 
   @Override

@@ -43,14 +43,16 @@ final class CheckedTable {
   final Cluster.Client client;
   final AsyncTable table;
   final long incarnation;
+  private final Cluster cluster;
   private final EventLoop loop;
   private final ReferenceModel model;
   private long highestVersion;
 
-  private CheckedTable(Cluster cluster, Cluster.Client client, AsyncTable table, Snapshot first) {
+  private CheckedTable(Cluster cluster, Cluster.Client client, AsyncTable table, long incarnation) {
+    this.cluster = cluster;
     this.client = client;
     this.table = table;
-    this.incarnation = first.getIncarnation();
+    this.incarnation = incarnation;
     this.loop = cluster.loop;
     this.model = cluster.model;
   }
@@ -63,7 +65,13 @@ final class CheckedTable {
             table ->
                 table
                     .getSnapshot(Duration.ofDays(1))
-                    .thenApply(first -> new CheckedTable(cluster, client, table, first)));
+                    .thenApply(
+                        first -> new CheckedTable(cluster, client, table, first.getIncarnation())));
+  }
+
+  /** Returns a checker for the batches of creations, which belong to no incarnation. */
+  CheckedTable withoutIncarnation() {
+    return new CheckedTable(cluster, client, table, 0);
   }
 
   /** Writes one file for each tag in {@code rows}. Some files have no statistics. */

@@ -37,7 +37,8 @@ final class Operations {
     FIND_BATCH(1),
     ALTER(1),
     CHECKPOINT(1),
-    DROP(1);
+    DROP(1),
+    REPLACE(1);
 
     final int weight;
 
@@ -83,6 +84,7 @@ final class Operations {
       case FIND_BATCH -> table.checkBatchLookup(batch);
       case ALTER -> alterTable();
       case CHECKPOINT -> table.client.getEngine().writeCheckpoint();
+      case REPLACE -> loop.drawChance(0.3) ? replaceTable(batch) : completedFuture(null);
       case DROP ->
           loop.drawChance(0.3)
               ? table.client.catalog().dropTable(Cluster.TABLE)
@@ -170,6 +172,15 @@ final class Operations {
                       (committed, failure) ->
                           Futures.observeOutcome(transaction.close(), closed -> {}, ignored -> {}));
             });
+  }
+
+  /** Replaces the table with some of its rows, and sometimes reruns that job. */
+  private CompletableFuture<?> replaceTable(BatchId batch) {
+    Supplier<CompletableFuture<Void>> job =
+        () ->
+            new ReplacementJob(cluster, table.client, drawFilter(), loop.drawDuration(tick))
+                .replaceTable(batch);
+    return job.get().thenCompose(unused -> runSometimes(job));
   }
 
   private CompletableFuture<?> restoreVersion(BatchId batch) {

@@ -42,6 +42,7 @@ final class ProtectionModel {
   private List<String> checkpointKeys = List.of();
   private Retention retention = Retention.getDefaultInstance();
   private long lastLeaseId;
+  private long keptLeaseId;
 
   ProtectionModel(EventLoop loop, StoredTable stored, List<Version> versions) {
     this.loop = loop;
@@ -69,6 +70,7 @@ final class ProtectionModel {
       case RENEW_LEASE -> renewLease(record.getRenewLease().getLeaseId());
       case CLOSE_LEASE -> closeLease(record.getCloseLease());
       case PUBLISH_CHECKPOINT -> publishCheckpoint(sequence, record.getPublishCheckpoint());
+      case KEEP_LEASE -> keptLeaseId = record.getKeepLease().getLeaseId();
       case RETAIN -> applyRetention(record.getRetain());
       default -> {}
     }
@@ -125,7 +127,8 @@ final class ProtectionModel {
       openLeases.remove(change.getTransactionLeaseId());
     }
     if (entry.hasDrop()) {
-      openLeases.clear();
+      openLeases.keySet().retainAll(Set.of(keptLeaseId));
+      keptLeaseId = 0;
     }
   }
 

@@ -102,7 +102,10 @@ final class ReferenceModel {
 
   /** Returns the version that holds the batch, or null. */
   Version findBatch(long incarnation, BatchId batch) {
-    return versionsByBatch.get(new BatchKey(incarnation, batch.writerId(), batch.batchNumber()));
+    Version version =
+        versionsByBatch.get(new BatchKey(incarnation, batch.writerId(), batch.batchNumber()));
+    // A creation is acknowledged with its data entry, which follows the create entry.
+    return version != null && incarnation == 0 ? getVersion(version.number() + 1) : version;
   }
 
   /** Returns the highest batch number that the writer has committed, or -1. */

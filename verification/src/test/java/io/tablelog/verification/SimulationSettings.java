@@ -66,6 +66,7 @@ record SimulationSettings(
   boolean mayNeedFullSweep() {
     return cleanerCount > 1
         || operations.contains(Operations.Kind.DROP)
+        || operations.contains(Operations.Kind.REPLACE)
         || !faults.isEmpty()
         || requestFaultRatio > 0
         || stepFaultRatio > 0;

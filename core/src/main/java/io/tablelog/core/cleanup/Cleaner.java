@@ -57,7 +57,7 @@ public final class Cleaner {
         .confirmHead()
         .thenCompose(
             state ->
-                state.getVersion() == 0
+                state.getSequence() == 0
                     ? completedFuture(deleter.createResult(0, 0))
                     : new Cleaner(context, state.getHeader().getRetention()).cleanTable(state));
   }

@@ -122,15 +122,15 @@ public final class HistoryChecker {
   private CompletableFuture<Optional<Refusal>> findRefusal(
       CommitRequest request, LoadedCommit commit, TableState state, @Nullable Result previous) {
     long readVersion = request.getReadVersion();
+    long incarnation = CompoundCommits.getReadIncarnation(request);
     Entry entry = commit.record().getEntry();
     requireCondition(
-        readVersion >= entry.getBatch().getIncarnation() && readVersion <= state.getVersion(),
+        readVersion >= incarnation && readVersion <= state.getVersion(),
         "readVersion=%d is not a version of incarnation=%d; the head is version %d",
         readVersion,
-        entry.getBatch().getIncarnation(),
+        incarnation,
         state.getVersion());
-    Refusal dropped =
-        RecordRules.checkIncarnation(entry.getBatch().getIncarnation(), state.getHeader());
+    Refusal dropped = RecordRules.checkIncarnation(incarnation, state.getHeader());
     if (dropped != null) {
       return completedFuture(Optional.of(dropped));
     }

@@ -13,7 +13,10 @@ import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Creation;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.Refusal.Reason;
 import io.tablelog.core.schema.TableDefinition;
@@ -30,7 +33,18 @@ import org.jspecify.annotations.Nullable;
 final class RecordRules {
   private RecordRules() {}
 
-  static @Nullable Refusal checkRecord(
+  static @Nullable Refusal checkRequest(
+      CommitRequest request, LoadedCommit commit, StateTransition state, long headSequence) {
+    if (request.hasCreation()) {
+      return checkCreation(request.getCreation(), commit, state);
+    }
+    Refusal refusal = checkRecord(commit, state, headSequence);
+    return refusal == null && request.hasAlteration()
+        ? checkAlter(request.getAlteration(), state.getHeader())
+        : refusal;
+  }
+
+  private static @Nullable Refusal checkRecord(
       LoadedCommit commit, StateTransition state, long headSequence) {
     LogRecord record = commit.record();
     return switch (record.getKindCase()) {
@@ -52,7 +66,9 @@ final class RecordRules {
       case RETAIN -> checkRetention(record.getRetain(), state);
       case RECORD_CLEANUP ->
           checkProgress(record.getRecordCleanup(), state.getHeader(), headSequence);
-      case KIND_NOT_SET -> throw new IllegalArgumentException("The record has no kind");
+      case KEEP_LEASE, KIND_NOT_SET ->
+          throw new IllegalArgumentException(
+              "A request cannot have a record of kind=" + record.getKindCase());
     };
   }
 
@@ -92,7 +108,18 @@ final class RecordRules {
     if (dropped != null || entry.hasDrop()) {
       return dropped;
     }
-    return entry.hasAlter() ? checkAlter(entry.getAlter(), header) : checkDataChange(commit, state);
+    return entry.hasAlter()
+        ? checkAlter(entry.getAlter(), header)
+        : checkDataChange(commit, header.getDefinition(), state);
+  }
+
+  private static @Nullable Refusal checkCreation(
+      Creation creation, LoadedCommit commit, StateTransition state) {
+    Refusal refusal =
+        creation.getReplacedIncarnation() == 0
+            ? checkCreate(creation.getDroppedIncarnation(), state.getHeader())
+            : checkIncarnation(creation.getReplacedIncarnation(), state.getHeader());
+    return refusal != null ? refusal : checkDataChange(commit, creation.getDefinition(), state);
   }
 
   private static @Nullable Refusal checkCreate(long incarnation, TableHeaderOrBuilder header) {
@@ -126,7 +153,8 @@ final class RecordRules {
     return null;
   }
 
-  private static @Nullable Refusal checkDataChange(LoadedCommit commit, StateTransition state) {
+  private static @Nullable Refusal checkDataChange(
+      LoadedCommit commit, TableDefinitionProto definition, StateTransition state) {
     DataChange change = commit.record().getEntry().getData();
     TableHeaderOrBuilder header = state.getHeader();
     Refusal refusal =
@@ -144,7 +172,7 @@ final class RecordRules {
     }
     requireCondition(
         commit.damage() == null, "A staged file list is unreadable: %s", commit.damage());
-    List<Integer> partitionFieldIds = header.getDefinition().getPartitionFieldIdsList();
+    List<Integer> partitionFieldIds = definition.getPartitionFieldIdsList();
     requireCondition(
         commit.partitionFieldIds() == null || partitionFieldIds.equals(commit.partitionFieldIds()),
         "The added files have values for the partition fields %s, but the table has %s",
@@ -154,7 +182,9 @@ final class RecordRules {
         && change.getRestoredVersion() < header.getRetention().getVersion()) {
       return refuseExpiredVersion(change.getRestoredVersion());
     }
-    return change.getKind() == DataChange.Kind.IMPORT
+    // The imports of a replaced table do not count.
+    boolean extendsTable = commit.record().getEntry().getBatch().getIncarnation() != 0;
+    return change.getKind() == DataChange.Kind.IMPORT && extendsTable
         ? checkImport(change.getImportLocation(), header)
         : null;
   }

@@ -1,6 +1,7 @@
 package io.tablelog.core.commit;
 
 import static io.tablelog.core.commit.Refusals.requireCondition;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
@@ -33,13 +34,17 @@ final class RequestValidator {
         "The record has %d bytes, but the limit is %d",
         record.getSerializedSize(),
         MAXIMUM_RECORD_BYTE_COUNT);
+    if (request.hasCreation() || request.hasAlteration()) {
+      validateDefinitionChange(request);
+    }
     switch (record.getKindCase()) {
       case ENTRY -> validateEntry(record.getEntry());
       case OPEN_LEASE -> validateOpenLease(record.getOpenLease());
       case RENEW_LEASE -> validateRenewal(record.getRenewLease());
       case PUBLISH_CHECKPOINT ->
           parseMetadataKey(record.getPublishCheckpoint().getCheckpoint().getManifest());
-      case KIND_NOT_SET -> requireCondition(false, "The request has no record of a known kind");
+      case KEEP_LEASE, KIND_NOT_SET ->
+          requireCondition(false, "The request has no record of a known kind");
       case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP -> {}
     }
   }
@@ -73,6 +78,22 @@ final class RequestValidator {
   static IllegalArgumentException createKeyException(String key, String prefix) {
     return new IllegalArgumentException(
         "path=%s is not of the form %s<lease>/<upload>/<name>".formatted(key, prefix));
+  }
+
+  private static void validateDefinitionChange(CommitRequest request) {
+    Entry entry = request.getRecord().getEntry();
+    DataChange change = entry.getData();
+    requireCondition(
+        change.getTransactionLeaseId() != 0
+            && (change.getKind() == DataChange.Kind.WRITE
+                || change.getKind() == DataChange.Kind.IMPORT),
+        "Only a write or an import under its own lease can also change the definition");
+    if (request.hasCreation()) {
+      requireCondition(
+          entry.getBatch().getIncarnation() == 0 && change.getRemoved().getFileCount() == 0,
+          "A creation must have a batch key with incarnation=0, and cannot remove files");
+      var unused = TableDefinition.fromProto(request.getCreation().getDefinition());
+    }
   }
 
   private static void validateEntry(Entry entry) {

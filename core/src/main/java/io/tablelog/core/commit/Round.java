@@ -1,5 +1,7 @@
 package io.tablelog.core.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.format.BatchRecord;
@@ -8,6 +10,7 @@ import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
@@ -101,7 +104,7 @@ final class Round {
     if (earlyDecision == null) {
       earlyDecision = checkReservations(commit);
     }
-    return earlyDecision != null ? earlyDecision : acceptRecord(commit.record());
+    return earlyDecision != null ? earlyDecision : acceptRequest(pending.request, commit.record());
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
@@ -123,7 +126,8 @@ final class Round {
   private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
     try {
       LeaseAccess.checkAccess(pending.request, commit.record(), transition);
-      Refusal refusal = RecordRules.checkRecord(commit, transition, state.getSequence());
+      Refusal refusal =
+          RecordRules.checkRequest(pending.request, commit, transition, state.getSequence());
       return refusal == null ? null : Decision.refuseCommit(refusal);
     } catch (ServiceException | IllegalArgumentException failure) {
       return new Decision.Invalid(failure);
@@ -180,6 +184,19 @@ final class Round {
             CommitResponse.newBuilder()
                 .setRetryAfterMs(Math.min(delay.toMillis() + 1, MAXIMUM_RETRY_AFTER_MS))
                 .build());
+  }
+
+  /** Answers with the record that has the request's batch key, as a retry would be answered. */
+  private Decision acceptRequest(CommitRequest request, LogRecord requested) {
+    Decision answer = null;
+    for (LogRecord record :
+        CompoundCommits.listRecords(request, requested, transition.getHeader().getVersion())) {
+      Decision accepted = acceptRecord(record);
+      if (record.getEntry().getBatch().equals(requested.getEntry().getBatch())) {
+        answer = accepted;
+      }
+    }
+    return requireNonNull(answer);
   }
 
   private Decision acceptRecord(LogRecord requested) {

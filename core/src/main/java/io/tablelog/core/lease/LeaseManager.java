@@ -33,13 +33,14 @@ public final class LeaseManager {
     synchronized (this) {
       checkState(!closed, "The client is closed");
     }
-    OpenLease open =
+    OpenLease.Builder open =
         OpenLease.newBuilder()
             .setOwner(owner)
             .setTimeoutMs(timeout.toMillis())
-            .setPinsVersion(kind == HeldLease.Kind.TRANSACTION)
-            .setIncarnation(target.incarnation())
-            .build();
+            .setPinsVersion(kind == HeldLease.Kind.TRANSACTION);
+    if (target.incarnation() != 0) {
+      open.setIncarnation(target.incarnation());
+    }
     return target
         .commitRecord(LogRecord.newBuilder().setOpenLease(open))
         .thenApply(accepted -> registerLease(new HeldLease(target, kind, timeout, accepted)));

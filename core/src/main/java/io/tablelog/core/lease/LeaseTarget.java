@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param scheduler times the renewals
  * @param service handles retries, redirects and retry-after itself
+ * @param incarnation 0 for a table that is being created
  */
 public record LeaseTarget(
     Scheduler scheduler, TableService service, String table, long incarnation) {

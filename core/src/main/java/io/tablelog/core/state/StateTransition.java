@@ -37,6 +37,7 @@ public final class StateTransition {
   private final SortedMap<Long, Lease> leases;
   private final List<Lease> closedLeases = new ArrayList<>();
   private long leaseDigest;
+  private long keptLeaseId;
 
   public StateTransition(ControlState before, long sequence, long timestampMs) {
     this.sequence = sequence;
@@ -97,6 +98,7 @@ public final class StateTransition {
                   .setMarkedSequence(sequence));
       case CLOSE_LEASE -> closeLease(record.getCloseLease().getLeaseId());
       case PUBLISH_CHECKPOINT -> publishCheckpoint(record.getPublishCheckpoint());
+      case KEEP_LEASE -> keptLeaseId = requireLease(record.getKeepLease().getLeaseId()).getId();
       case RETAIN -> header.setRetention(record.getRetain());
       case RECORD_CLEANUP -> recordCleanup(record.getRecordCleanup());
       case KIND_NOT_SET -> throw new IllegalArgumentException("a record has an unknown kind");
@@ -130,7 +132,8 @@ public final class StateTransition {
     if (entry.hasData()) {
       applyDataChange(entry.getData());
     } else if (entry.hasDrop()) {
-      List.copyOf(leases.keySet()).forEach(this::closeLease);
+      leases.keySet().stream().filter(id -> id != keptLeaseId).toList().forEach(this::closeLease);
+      keptLeaseId = 0;
       addToGarbageChain();
     }
   }

@@ -1,7 +1,10 @@
 package io.tablelog.server.access;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.CommitRequest;
 
 /** What a caller may do to a table. Each right includes the earlier ones. */
 public enum Right {
@@ -12,6 +15,13 @@ public enum Right {
   WRITE,
   /** Create, alter, restore, import, drop, and commit cleanup's decisions. */
   ADMIN;
+
+  /** Returns the right that committing {@code request} needs. */
+  public static Right getRequiredRight(CommitRequest request) {
+    return request.hasCreation() || request.hasAlteration()
+        ? ADMIN
+        : getRequiredRight(request.getRecord());
+  }
 
   /** Returns the right that committing {@code record} needs. */
   public static Right getRequiredRight(LogRecord record) {

@@ -157,14 +157,14 @@ public final class RequestGate {
         return measureRequest(
             "commit",
             () -> {
-              checkAccess(caller, request.getTable(), Right.getRequiredRight(request.getRecord()));
+              checkAccess(caller, request.getTable(), Right.getRequiredRight(request));
               return engines.submitCommit(caller.authorizeRequest(request));
             });
       }
       return serveRequest(
           "commit",
           request.getTable(),
-          Right.getRequiredRight(request.getRecord()),
+          Right.getRequiredRight(request),
           pendingCommitCount,
           () ->
               request.getRecord().hasEntry()

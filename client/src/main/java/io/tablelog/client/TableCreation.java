@@ -1,0 +1,133 @@
+package io.tablelog.client;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Creation;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectStore;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Creates a table together with its first files, or replaces a table's definition and rows. Nothing
+ * is visible, and nothing is dropped, before the commit. A replacement is a new table: handles of
+ * the old one fail as after a drop.
+ *
+ * <p>The batch id stays committed when the table is later dropped or replaced, so a rerun is a
+ * duplicate, and never replaces what others have written since. The commit is refused with {@link
+ * TableExistsException} or {@link TableDroppedException} if another writer has created, dropped or
+ * replaced the table meanwhile.
+ */
+public final class TableCreation implements TableWrite {
+  private final AsyncCatalog catalog;
+  private final TableSession session;
+  private final PendingCommit commit;
+
+  /** The request without its files. Guarded by the lock of {@link #commit}. */
+  private final CommitRequest.Builder request = CommitRequest.newBuilder();
+
+  TableCreation(AsyncCatalog catalog, TableSession session, HeldLease lease, ReadResponse head) {
+    this.catalog = catalog;
+    this.session = session;
+    this.commit = new PendingCommit(session, lease, "create");
+    Creation.Builder creation =
+        request.getCreationBuilder().setDefinition(session.getDefinition().toProto());
+    if (head.getExists()) {
+      creation.setReplacedIncarnation(head.getIncarnation());
+    } else {
+      creation.setDroppedIncarnation(head.getIncarnation());
+    }
+    getChange().setTransactionLeaseId(lease.getId());
+  }
+
+  /** Converts the answer for a create entry, which the entry with the files always follows. */
+  static Committed includeFiles(Committed create) {
+    return new Committed(create.version() + 1, create.duplicate());
+  }
+
+  /** Returns the absolute path or URI of the table's root, without a trailing slash. */
+  public String getLocation() {
+    return session.getLocation();
+  }
+
+  /** Returns the store whose keys are relative to the table's root. */
+  public ObjectStore getObjectStore() {
+    return session.getParts().getObjectStore();
+  }
+
+  /**
+   * Adds existing files in place, as {@link Table#importFiles} does. A creation holds either the
+   * files of one {@code location}, or written files.
+   */
+  public void importFiles(String location, Collection<DataFile> files) {
+    Blocking.awaitResult(catalog.checkOutsideTables(location, FileList.of(files)));
+    synchronized (commit) {
+      commit.addFiles(files);
+      getChange().setKind(DataChange.Kind.IMPORT).setImportLocation(location);
+    }
+  }
+
+  /**
+   * Records that the new rows derive from {@code snapshot} of the replaced table. The commit
+   * conflicts with any later change of a file that may match {@code predicate}.
+   */
+  public void recordRead(Snapshot snapshot, Predicate predicate) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      snapshot.checkOrigin(session, request.getCreation().getReplacedIncarnation());
+      request.addReadPredicates(snapshot.bindPredicate(predicate).toProto());
+      if (request.getReadVersion() == 0 || snapshot.getVersion() < request.getReadVersion()) {
+        request.setReadVersion(snapshot.getVersion());
+      }
+    }
+  }
+
+  @Override
+  public TableDefinition getDefinition() {
+    return session.getDefinition();
+  }
+
+  @Override
+  public FileAllocator getFileAllocator() {
+    return commit.getFileAllocator();
+  }
+
+  @Override
+  public void addFiles(Collection<DataFile> files) {
+    commit.addFiles(files);
+  }
+
+  @Override
+  public void setOperation(String operation) {
+    commit.setOperation(operation);
+  }
+
+  @Override
+  public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
+    return commit.sendRequest(batch, request::clone).thenApply(TableCreation::includeFiles);
+  }
+
+  @Override
+  public CompletableFuture<Committed> commitWithoutBatchIdAsync() {
+    return commitBatchAsync(commit.generateBatchId());
+  }
+
+  /** The non-blocking form of {@link #close}. The future never fails. */
+  public CompletableFuture<Void> closeAsync() {
+    return commit.close();
+  }
+
+  @Override
+  public void close() {
+    Blocking.awaitRelease(closeAsync());
+  }
+
+  private DataChange.Builder getChange() {
+    return request.getRecordBuilder().getEntryBuilder().getDataBuilder();
+  }
+}

@@ -1,0 +1,126 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Creates the table of one name, after checking that its name and its location are free. */
+record TableCreator(AsyncCatalog catalog, Scheduler scheduler, HandleService service, String name) {
+  /** The keys that the protocol allows to be stale or wrong, and so to exist without a log. */
+  private static final Pattern HINT_KEY =
+      Pattern.compile("create_probe|log_(hint|yield|pack_\\d+)");
+
+  enum Mode {
+    CREATE,
+    REPLACE,
+    CREATE_OR_REPLACE
+  }
+
+  /** Commits a create entry, and returns the session of the new table. */
+  CompletableFuture<TableSession> createEmpty(TableDefinition definition) {
+    return checkHead(Mode.CREATE)
+        .thenCompose(
+            head -> {
+              TableSession session = createSession(head.getIncarnation(), definition);
+              CommitRequest.Builder request = CommitRequest.newBuilder();
+              request.getRecordBuilder().getEntryBuilder().setCreate(definition.toProto());
+              BatchId batch = BatchId.generateBatchId(scheduler.createUniqueId(), 0);
+              return session.sendCommit(session.labelRequest(request, batch, "create"));
+            })
+        .thenApply(committed -> createSession(committed.version(), definition));
+  }
+
+  CompletableFuture<TableCreation> beginCreation(Mode mode, TableDefinition definition) {
+    return checkHead(mode)
+        .thenCompose(
+            head -> {
+              TableSession session = createSession(TableSession.NO_INCARNATION, definition);
+              return catalog
+                  .openTransactionLease(session.getLeaseTarget())
+                  .thenApply(lease -> new TableCreation(catalog, session, lease, head));
+            });
+  }
+
+  CompletableFuture<Optional<Committed>> findCreation(BatchId batch, String operation) {
+    return Failures.callTranslated(
+            () ->
+                service
+                    .readSnapshot(
+                        ReadRequest.newBuilder()
+                            .setTable(TableNames.validateName(name))
+                            .setBatch(batch.toKey(TableSession.NO_INCARNATION))
+                            .build())
+                    .thenCompose(
+                        response ->
+                            BatchHistory.findDuplicate(service, name, response, batch, operation)))
+        .thenApply(duplicate -> duplicate.map(TableCreation::includeFiles));
+  }
+
+  private CompletableFuture<ReadResponse> checkHead(Mode mode) {
+    return AsyncCatalog.readHead(service, name)
+        .thenCompose(
+            head ->
+                head.getLogSequence() == 0 && mode != Mode.REPLACE
+                    ? checkLocation(head)
+                    : completedFuture(head))
+        .thenApply(
+            head -> {
+              if (mode == Mode.CREATE && head.getExists()) {
+                throw new TableExistsException("Table %s exists already".formatted(name));
+              }
+              if (mode == Mode.REPLACE && !head.getExists()) {
+                throw catalog.createNotFoundException(name);
+              }
+              return head;
+            });
+  }
+
+  /** Refuses a location that holds objects but no log. Yields {@code head}, or a newer one. */
+  private CompletableFuture<ReadResponse> checkLocation(ReadResponse head) {
+    ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
+    return Failures.callTranslated(() -> store.listObjects("", ""))
+        .thenCompose(
+            page ->
+                page.objects().stream()
+                    .map(ObjectInfo::key)
+                    .filter(key -> !HINT_KEY.matcher(key).matches())
+                    .findFirst()
+                    .map(key -> requireConcurrentCreator(store.getLocation(key)))
+                    .orElse(completedFuture(head)));
+  }
+
+  private CompletableFuture<ReadResponse> requireConcurrentCreator(String objectLocation) {
+    return AsyncCatalog.readHead(service, name)
+        .thenApply(
+            head -> {
+              checkArgument(
+                  head.getLogSequence() > 0,
+                  "Cannot create table %s: its location is not empty, and holds %s. Choose another name, or move the files",
+                  name,
+                  objectLocation);
+              return head;
+            });
+  }
+
+  private TableSession createSession(long incarnation, TableDefinition definition) {
+    return catalog.createSession(
+        new LeaseTarget(scheduler, service, name, incarnation),
+        service,
+        incarnation,
+        incarnation,
+        definition);
+  }
+}

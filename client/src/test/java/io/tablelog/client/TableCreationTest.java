@@ -1,0 +1,183 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendFiles;
+import static io.tablelog.client.TestFiles.createFile;
+import static io.tablelog.client.TestFiles.hasTag;
+import static io.tablelog.client.TestFiles.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class TableCreationTest extends DirectModeFixture {
+  private static final BatchId BATCH = BatchId.of("nightly", 1);
+  private static final TableDefinition OTHER_DEFINITION = TableDefinition.parseText("name string");
+
+  @Test
+  void createsTheTableOnlyWithItsFiles() {
+    try (TableCreation creation = catalog.beginCreate("copy", TestFiles.DEFINITION)) {
+      List<DataFile> files = addFiles(creation, "a", 5000);
+      assertThat(catalog.listTables()).containsExactly("tags");
+
+      assertThat(creation.commitBatch(BATCH)).isEqualTo(new Committed(2, false));
+
+      assertThat(Set.copyOf(listFiles(catalog.loadTable("copy")))).isEqualTo(Set.copyOf(files));
+    }
+    assertThat(catalog.findCreation("copy", BATCH, "create")).contains(new Committed(2, true));
+    assertThat(catalog.loadTable("copy").getLeases()).isEmpty();
+  }
+
+  @Test
+  void refusesTheSecondOfTwoCreationsUnlessItIsARetry() {
+    try (TableCreation first = catalog.beginCreate("copy", TestFiles.DEFINITION);
+        TableCreation retry = catalog.beginCreate("copy", TestFiles.DEFINITION);
+        TableCreation other = catalog.beginCreateOrReplace("copy", TestFiles.DEFINITION)) {
+      first.commitBatch(BATCH);
+
+      assertThat(retry.commitBatch(BATCH)).isEqualTo(new Committed(2, true));
+      assertThatThrownBy(other::commitWithoutBatchId).isInstanceOf(TableExistsException.class);
+    }
+  }
+
+  @Test
+  void deletesTheFilesOfAnAbandonedCreation() {
+    try (TableCreation creation = catalog.beginCreate("copy", TestFiles.DEFINITION)) {
+      creation
+          .getObjectStore()
+          .putObject(creation.getFileAllocator().allocatePath(), new byte[1])
+          .join();
+    }
+
+    assertThatThrownBy(() -> catalog.loadTable("copy")).isInstanceOf(TableNotFoundException.class);
+    assertThat(
+            catalog.cleanupTable("copy", CleanupOptions.DEFAULT.withFullSweep(true)).orphanCount())
+        .isEqualTo(1);
+    assertThat(catalog.createTable("copy", OTHER_DEFINITION).getSnapshot().getVersion())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void keepsTheOldTableWhenAReplacementIsAbandoned() {
+    List<DataFile> files;
+    try (TableCreation replacement = catalog.beginReplace("tags", TestFiles.DEFINITION)) {
+      addFiles(replacement, "a", 1);
+      files = appendFiles(table, "b", 1);
+    }
+
+    assertThat(listFiles(table)).isEqualTo(files);
+  }
+
+  @Test
+  void replacesTheDefinitionAndTheFiles() {
+    appendFiles(table, "a", 2);
+    try (TableCreation replacement = catalog.beginReplace("tags", OTHER_DEFINITION);
+        Append late = table.beginAppend()) {
+      DataFile file =
+          DataFile.builder().setPath(replacement.getFileAllocator().allocatePath()).build();
+      replacement.addFile(file);
+      Committed committed = replacement.commitWithoutBatchId();
+
+      Table replaced = catalog.loadTable("tags");
+      assertThat(replaced.getSnapshot().getVersion()).isEqualTo(committed.version());
+      assertThat(replaced.getDefinition()).isEqualTo(OTHER_DEFINITION);
+      assertThat(listFiles(replaced)).containsExactly(file);
+      assertThat(replaced.getLeases()).isEmpty();
+      assertThatThrownBy(late::commitWithoutBatchId).isInstanceOf(TableDroppedException.class);
+    }
+  }
+
+  @Test
+  void treatsARerunAsADuplicateAcrossIncarnations() {
+    Committed original = replaceTable(BATCH);
+    replaceTable(BatchId.of("nightly", 2));
+    appendFiles(catalog.loadTable("tags"), "stream", 1);
+
+    assertThat(replaceTable(BATCH)).isEqualTo(new Committed(original.version(), true));
+    assertThat(listFiles(catalog.loadTable("tags"))).hasSize(2);
+    assertThatThrownBy(() -> catalog.findCreation("tags", BATCH, "import"))
+        .isInstanceOf(BatchReusedException.class);
+  }
+
+  @Test
+  void refusesAReplacementWhoseReadHasChanged() {
+    try (TableCreation replacement = catalog.beginReplace("tags", OTHER_DEFINITION)) {
+      replacement.recordRead(table.getSnapshot(), hasTag("a"));
+      List<DataFile> files = appendFiles(table, "a", 1);
+
+      assertThatThrownBy(replacement::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class);
+      assertThat(listFiles(table)).isEqualTo(files);
+    }
+  }
+
+  @Test
+  void importsALocationThatTheReplacedTableHadImported() {
+    List<DataFile> files = List.of(createFile("/legacy/a.parquet", "a"));
+    table.importFiles("/legacy", files);
+    try (TableCreation replacement = catalog.beginReplace("tags", TestFiles.DEFINITION)) {
+      replacement.importFiles("/legacy", files);
+      replacement.commitWithoutBatchId();
+    }
+
+    Table replaced = catalog.loadTable("tags");
+    assertThat(listFiles(replaced)).isEqualTo(files);
+    assertThatThrownBy(() -> replaced.importFiles("/legacy", files))
+        .isInstanceOf(FilesAlreadyAddedException.class);
+  }
+
+  @Test
+  void refusesAnOccupiedLocation() {
+    store.putObject("legacy/data/1/15/part-0.parquet", new byte[1]).join();
+
+    assertThatThrownBy(() -> catalog.createTable("legacy", OTHER_DEFINITION))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("legacy/data/1/15/part-0.parquet");
+    assertThatThrownBy(() -> catalog.beginCreateOrReplace("legacy", OTHER_DEFINITION))
+        .hasMessageContaining("not empty");
+    assertThat(store.listObjects("legacy/", "").join().objects()).hasSize(1);
+  }
+
+  @Test
+  void checksTheNameBeforeTheWork() {
+    assertThatThrownBy(() -> catalog.beginCreate("tags", OTHER_DEFINITION))
+        .isInstanceOf(TableExistsException.class);
+    assertThatThrownBy(() -> catalog.beginReplace("copy", OTHER_DEFINITION))
+        .isInstanceOf(TableNotFoundException.class);
+  }
+
+  @Test
+  void commitsSchemaChangesWithTheFilesOrNotAtAll() {
+    try (Transaction winner = table.beginTransaction();
+        Transaction loser = table.beginTransaction()) {
+      winner.setSchemaChanges(SchemaChange.addColumn("score", PrimitiveType.INT));
+      loser.setSchemaChanges(SchemaChange.addColumn("name", PrimitiveType.STRING));
+      List<DataFile> files = addFiles(winner, "a", 1);
+      addFiles(loser, "a", 1);
+
+      assertThat(winner.commitBatch(BATCH)).isEqualTo(new Committed(3, false));
+      assertThatThrownBy(loser::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+
+      assertThat(table.getSnapshot().getDefinition())
+          .isEqualTo(winner.getDefinition())
+          .isNotEqualTo(TestFiles.DEFINITION);
+      assertThat(listFiles(table)).isEqualTo(files);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private Committed replaceTable(BatchId batch) {
+    try (TableCreation replacement = catalog.beginCreateOrReplace("tags", TestFiles.DEFINITION)) {
+      addFiles(replacement, "a", 1);
+      return replacement.commitBatch(batch);
+    }
+  }
+}

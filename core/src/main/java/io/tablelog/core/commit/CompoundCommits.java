@@ -1,0 +1,82 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.DropTable;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.KeepLease;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Creation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Expands a request that changes the definition together with the files into ordinary records. They
+ * share one log object, so the versions between them are never the head.
+ */
+final class CompoundCommits {
+  private CompoundCommits() {}
+
+  /**
+   * Returns the records to log for an accepted request, in order and without versions.
+   *
+   * @param record the request's record, with the uploads that it consumes
+   * @param headVersion the version that the first entry follows
+   */
+  static List<LogRecord> listRecords(CommitRequest request, LogRecord record, long headVersion) {
+    return switch (request.getDefinitionChangeCase()) {
+      case CREATION -> listCreation(request.getCreation(), record.getEntry(), headVersion);
+      case ALTERATION ->
+          List.of(
+              wrapEntry(
+                  deriveEntry(record.getEntry(), getReadIncarnation(request))
+                      .setAlter(request.getAlteration())),
+              record);
+      case DEFINITIONCHANGE_NOT_SET -> List.of(record);
+    };
+  }
+
+  /** Returns the incarnation to which the read version of {@code request} belongs. */
+  static long getReadIncarnation(CommitRequest request) {
+    return request.hasCreation()
+        ? request.getCreation().getReplacedIncarnation()
+        : request.getRecord().getEntry().getBatch().getIncarnation();
+  }
+
+  private static List<LogRecord> listCreation(Creation creation, Entry data, long headVersion) {
+    List<LogRecord> records = new ArrayList<>();
+    long incarnation = headVersion + 1;
+    if (creation.getReplacedIncarnation() != 0) {
+      KeepLease.Builder keep =
+          KeepLease.newBuilder().setLeaseId(data.getData().getTransactionLeaseId());
+      records.add(LogRecord.newBuilder().setKeepLease(keep).build());
+      records.add(
+          wrapEntry(
+              deriveEntry(data, creation.getReplacedIncarnation())
+                  .setDrop(DropTable.getDefaultInstance())));
+      incarnation++;
+    }
+    records.add(wrapEntry(data.toBuilder().setCreate(creation.getDefinition())));
+    records.add(
+        wrapEntry(
+            data.toBuilder().setBatch(data.getBatch().toBuilder().setIncarnation(incarnation))));
+    return records;
+  }
+
+  /**
+   * Starts an entry with the labels of {@code data}. Its batch key is unique, because a lease
+   * commits one transaction, and clients number the batches that they generate from 1.
+   */
+  private static Entry.Builder deriveEntry(Entry data, long incarnation) {
+    return data.toBuilder()
+        .clearSourceId()
+        .setBatch(
+            BatchKey.newBuilder()
+                .setIncarnation(incarnation)
+                .setWriterId("tablelog:lease-" + data.getData().getTransactionLeaseId()));
+  }
+
+  private static LogRecord wrapEntry(Entry.Builder entry) {
+    return LogRecord.newBuilder().setEntry(entry).build();
+  }
+}
