@@ -5,6 +5,7 @@ import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.CopyOnWriteOperation;
+import io.tablelog.spark.write.SinkRun;
 import io.tablelog.spark.write.TablelogWriteBuilder;
 import java.util.EnumSet;
 import java.util.Map;
@@ -40,9 +41,11 @@ class TablelogTable
         SupportsRowLevelOperations,
         SupportsDeleteV2,
         SupportsMetadataColumns,
+        SinkRun.SinkTable,
         VersionedTable {
   private final String name;
   private final TableVersion version;
+  private final SinkRun sinkRun = new SinkRun();
 
   TablelogTable(String name, TableVersion version) {
     this.name = name;
@@ -52,6 +55,11 @@ class TablelogTable
   @Override
   public TableVersion getTableVersion() {
     return version;
+  }
+
+  @Override
+  public SinkRun getSinkRun() {
+    return sinkRun;
   }
 
   @Override

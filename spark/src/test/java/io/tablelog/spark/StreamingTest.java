@@ -3,43 +3,18 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.client.SourceIdMismatchException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class StreamingTest extends SparkFixture {
-  @BeforeEach
-  void createTables() {
-    runSql(
-        "CREATE TABLE input (id BIGINT, p STRING) PARTITIONED BY (p)",
-        "CREATE TABLE output (id BIGINT, p STRING) PARTITIONED BY (p)",
-        "INSERT INTO input VALUES (1, 'a'), (2, 'b'), (3, 'c')");
-  }
-
-  private void copyStream(Map<String, String> sourceOptions) throws Exception {
-    runStream(
-        spark.readStream().options(sourceOptions).table("input"), "output", "checkpoint", Map.of());
-  }
-
-  private void assertOutput(String... expectedIds) {
-    assertThat(queryRows("SELECT id FROM output")).containsExactlyInAnyOrder(expectedIds);
-  }
-
-  private void deleteFromCheckpoint(String... paths) throws IOException {
-    for (String path : paths) {
-      Path file = directory.resolve("checkpoint").resolve(path);
-      Files.delete(file);
-      Files.deleteIfExists(file.resolveSibling("." + file.getFileName() + ".crc"));
-    }
-  }
-
+class StreamingTest extends StreamFixture {
   @Test
   void readsTheSnapshotInBatchesThenAppendsButNotCompactions() throws Exception {
     copyStream(Map.of("max-files-per-trigger", "2"));
@@ -68,7 +43,7 @@ class StreamingTest extends SparkFixture {
         spark.readStream().option("starting-version", "latest").table("input"),
         "remainder",
         "checkpoint",
-        Map.of());
+        Map.of("writer-id", "remainder"));
     assertThat(queryRows("SELECT id FROM remainder")).hasSize(1);
   }
 
@@ -90,28 +65,165 @@ class StreamingTest extends SparkFixture {
   }
 
   @Test
-  void refusesAnotherFormatsStartOption() {
-    assertThatThrownBy(() -> copyStream(Map.of("startingVersion", "2")))
-        .hasMessageContaining("startingVersion is not supported");
-  }
-
-  @Test
-  void replayedEpochCommitsNothing() throws Exception {
-    copyStream(Map.of("starting-version", "2"));
-    // The state after a driver is killed between the table's commit and Spark's.
-    deleteFromCheckpoint("commits/0");
+  void startsAtVersionOrTimeOfOtherFormats() throws Exception {
     runSql("INSERT INTO input VALUES (4, 'a')");
-    copyStream(Map.of("starting-version", "2"));
+    Instant time = catalog.loadTable("input").readHistory(2, 3).iterator().next().timestamp();
+    for (Map<String, String> options :
+        List.of(
+            Map.of("startingVersion", "3"),
+            Map.of("startingTimestamp", time.toString()),
+            Map.of("stream-from-timestamp", Long.toString(time.toEpochMilli())))) {
+      copyStream(options);
+      assertOutput("4");
+      deleteCheckpoint();
+      runSql("TRUNCATE TABLE output");
+    }
+    copyStream(Map.of("startingVersion", "5"));
+    copyStream(Map.of("startingTimestamp", "2999-01-01"));
+    assertOutput();
+    copyStream(Map.of("startingTimestamp", "2000-01-01"));
     assertOutput("1", "2", "3", "4");
   }
 
   @Test
-  void reusedEpochWithOtherInputFails() throws Exception {
+  void replaysFirstMicroBatchWhateverTheStartOption() throws Exception {
+    assertThatThrownBy(
+            () ->
+                runStream(
+                    readInput().where("raise_error('crash') IS NULL"),
+                    "output",
+                    "checkpoint",
+                    Map.of()))
+        .hasMessageContaining("crash");
+    copyStream(Map.of("startingVersion", "latest"));
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void limitsMicroBatchesByBytesAndRows() throws Exception {
+    copyStream(Map.of("maxBytesPerTrigger", "1b"));
+    assertThat(getVersion("output")).isEqualTo(4);
+    runSql("INSERT INTO input VALUES (4, 'a')", "INSERT INTO input VALUES (5, 'a')");
+    copyStream(Map.of("streaming-max-rows-per-micro-batch", "1"));
+    assertThat(getVersion("output")).isEqualTo(6);
+    assertOutput("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void ignoresDeletesAndReadsRewritesOnRequest() throws Exception {
+    copyStream(Map.of("startingVersion", "latest"));
+    runSql(
+        "DELETE FROM input WHERE p = 'c'",
+        "INSERT INTO input VALUES (4, 'a')",
+        "UPDATE input SET id = 20 WHERE id = 2");
+    assertThatThrownBy(() -> copyStream(Map.of("ignoreDeletes", "true")))
+        .hasMessageContaining("Version 5");
+    assertOutput("4");
+    copyStream(Map.of("ignoreChanges", "true"));
+    assertOutput("4", "20");
+  }
+
+  @Test
+  void refusesOptionsThatItCannotApply() {
+    Map.of(
+            "readChangeFeed",
+            "true",
+            "failOnDataLoss",
+            "false",
+            "excludeRegex",
+            "a",
+            "versionAsOf",
+            "2",
+            "branch",
+            "audit")
+        .forEach(
+            (name, value) ->
+                assertThatThrownBy(() -> copyStream(Map.of(name, value)))
+                    .hasMessageContainingAll(name, "not supported"));
+    Map.of("txnVersion", "1", "replaceWhere", "p = 'a'", "branch", "audit")
+        .forEach(
+            (name, value) ->
+                assertThatThrownBy(
+                        () -> runStream(readInput(), "output", "checkpoint", Map.of(name, value)))
+                    .hasMessageContainingAll(name, "not supported"));
+    assertOutput();
+  }
+
+  @Test
+  void selectsFileColumn() throws Exception {
+    runStream(readInput().select("_file", "id"), "files", "checkpoint", Map.of());
+    assertThat(queryRows("SELECT * FROM files"))
+        .containsExactlyInAnyOrderElementsOf(queryRows("SELECT _file, id FROM input"));
+  }
+
+  @Test
+  void keepsSnapshotRowsAheadOfWatermark() throws Exception {
+    runSql("CREATE TABLE events (id BIGINT, seen TIMESTAMP, p BIGINT) PARTITIONED BY (p)");
+    // The files' paths ascend while their times descend. Partition 0 gets the ids 0 and 2.
+    String insert =
+        "INSERT INTO events SELECT id, timestamp_seconds((100 - 3 * id) * 86400), %s FROM range(6) WHERE %s";
+    runSql(
+        insert.formatted("id", "id <> 2"),
+        insert.formatted("0", "id = 2"),
+        "CALL lake.system.compact('events')");
+    Dataset<Row> events = spark.readStream().option("maxFilesPerTrigger", 2).table("events");
+    Map<String, Dataset<Row>> inputs =
+        Map.of(
+            "by_column",
+            events,
+            "computed",
+            events.selectExpr("id", "seen + INTERVAL 1 HOUR AS seen"));
+    for (var input : inputs.entrySet()) {
+      runStream(
+          input.getValue().withWatermark("seen", "1 day").dropDuplicates("id", "seen"),
+          input.getKey(),
+          input.getKey(),
+          Map.of());
+      assertThat(queryRows("SELECT id FROM " + input.getKey())).hasSize(6);
+    }
+    assertThat(queryRows("SELECT id FROM by_column VERSION AS OF 2"))
+        .containsExactlyInAnyOrder("4", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"input", "output"})
+  void failsWhenColumnIsReplacedUnderRunningStream(String table) throws Exception {
+    runSql("ALTER TABLE input ADD COLUMN tag STRING", "ALTER TABLE output ADD COLUMN tag STRING");
+    StreamingQuery query = createWriter(readInput()).toTable("output");
+    try {
+      query.processAllAvailable();
+      runSql(
+          "ALTER TABLE " + table + " DROP COLUMN tag",
+          "ALTER TABLE " + table + " ADD COLUMN tag STRING",
+          "INSERT INTO input VALUES (4, 'a', 'b')");
+      assertThatThrownBy(query::processAllAvailable)
+          .hasMessageContaining("Field tag of table " + table);
+    } finally {
+      query.stop();
+    }
     copyStream(Map.of());
-    deleteFromCheckpoint("commits/0", "offsets/0");
-    runSql("INSERT INTO input VALUES (4, 'a')");
-    assertThatThrownBy(() -> copyStream(Map.of()))
-        .hasRootCauseInstanceOf(SourceIdMismatchException.class);
+    assertThat(queryRows("SELECT tag FROM output WHERE id = 4")).containsExactly("b");
+  }
+
+  @Test
+  void refusesOffsetsOfAnotherTable() throws Exception {
+    copyStream(Map.of());
+    runSql("CREATE TABLE other (id BIGINT, p STRING)", "INSERT INTO other VALUES (9, 'a')");
+    assertThatThrownBy(
+            () -> runStream(spark.readStream().table("other"), "output", "checkpoint", Map.of()))
+        .hasMessageContaining("belongs to another table");
+  }
+
+  @Test
+  void stopsCleanlyWhileWaitingForTable() throws Exception {
+    // An idle stream without a polling delay spends most of its time reading the head.
+    spark.conf().set("spark.sql.streaming.pollingDelay", 0);
+    for (int run = 0; run < 10; run++) {
+      StreamingQuery query = createWriter(readInput()).toTable("output");
+      query.processAllAvailable();
+      query.stop();
+      assertThat(query.exception().isEmpty()).as("%s", query.exception()).isTrue();
+    }
     assertOutput("1", "2", "3");
   }
 

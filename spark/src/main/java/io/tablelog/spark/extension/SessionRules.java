@@ -6,5 +6,8 @@ import org.apache.spark.sql.SparkSessionExtensions;
 final class SessionRules {
   private SessionRules() {}
 
-  static void injectRules(SparkSessionExtensions extensions) {}
+  static void injectRules(SparkSessionExtensions extensions) {
+    extensions.injectHintResolutionRule(session -> new RefuseStreamTimeTravel());
+    extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
+  }
 }

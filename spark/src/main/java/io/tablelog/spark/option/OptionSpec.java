@@ -78,7 +78,7 @@ public record OptionSpec<T>(
             }));
   }
 
-  boolean matchesKey(String key) {
+  public boolean matchesKey(String key) {
     return Stream.concat(Stream.of(name), aliases.stream())
         .map(OptionSpec::normalizeName)
         .anyMatch(normalizeName(key)::equals);

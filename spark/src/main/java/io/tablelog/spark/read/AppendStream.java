@@ -1,25 +1,33 @@
 package io.tablelog.spark.read;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
 import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.jobs.StreamSchemas;
+import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
 import org.apache.spark.sql.connector.read.streaming.Offset;
+import org.apache.spark.sql.connector.read.streaming.ReadAllAvailable;
 import org.apache.spark.sql.connector.read.streaming.ReadLimit;
-import org.apache.spark.sql.connector.read.streaming.ReadMaxFiles;
 import org.apache.spark.sql.connector.read.streaming.SupportsTriggerAvailableNow;
+import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,70 +35,66 @@ import org.jspecify.annotations.Nullable;
  * The streaming source: the rows of an initial snapshot, then those of each later append. The files
  * between two offsets depend only on the log, so a replayed micro-batch has the same rows.
  */
-final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNow {
-  /** Options of Delta Lake and Iceberg that select rows, so ignoring one would return others. */
-  private static final List<String> FOREIGN_OPTIONS =
-      List.of("startingVersion", "startingTimestamp", "readChangeFeed", "stream-from-timestamp");
-
-  private static final int DEFAULT_MAX_FILE_COUNT = 1000;
-
+public final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNow {
+  private final StreamExecution query = StreamingQueries.getCurrentQuery();
+  private final TableVersion plannedVersion;
   private final Table table;
+  private final String tableId;
   private final long incarnation;
-  private final FileReaderFactory readerFactory;
-  private final @Nullable String startingVersion;
-  private final boolean skipsChangeCommits;
-  private final int maxFileCount;
-  private OptionalLong finalVersion = OptionalLong.empty();
-  private long snapshotVersion = StreamOffset.UNSTARTED;
-  private List<DataFile> snapshotFiles = List.of();
+  private final StreamOptions options;
+  private Snapshot head;
+  private boolean followsHead = true;
+  private @Nullable InitialSnapshot snapshot;
 
-  AppendStream(
-      TableVersion version, FileReaderFactory readerFactory, CaseInsensitiveStringMap options) {
-    for (String option : FOREIGN_OPTIONS) {
-      checkArgument(
-          !options.containsKey(option),
-          "The stream option %s is not supported; starting-version selects the first commit",
-          option);
-    }
-    this.table = version.table();
-    this.incarnation = version.snapshot().getIncarnation();
-    this.readerFactory = readerFactory;
-    this.startingVersion = options.get("starting-version");
-    this.skipsChangeCommits = options.getBoolean("skip-change-commits", false);
-    this.maxFileCount = options.getInt("max-files-per-trigger", DEFAULT_MAX_FILE_COUNT);
-    checkArgument(maxFileCount > 0, "max-files-per-trigger=%s must be positive", maxFileCount);
-    checkArgument(
-        startingVersion == null || startingVersion.matches("latest|[0-9]{1,18}"),
-        "starting-version=%s must be a version or \"latest\"",
-        startingVersion);
+  AppendStream(TableVersion plannedVersion, CaseInsensitiveStringMap options) {
+    this.options = new StreamOptions(options);
+    this.plannedVersion = plannedVersion;
+    this.table = plannedVersion.table();
+    this.tableId = plannedVersion.getTableId();
+    this.incarnation = plannedVersion.snapshot().getIncarnation();
+    this.head = readHead(plannedVersion);
   }
 
-  /** Spark does not store the initial offset, so it must not depend on the table's head. */
+  /** Identifies the table and the start of a new stream, unless that depends on when it starts. */
+  public Optional<String> describeFixedStart() {
+    return options.describeFixedStart().map(start -> tableId + start);
+  }
+
+  /**
+   * Spark does not store the initial offset, so the first end offset records where the stream
+   * began.
+   */
   @Override
   public Offset initialOffset() {
-    return startingVersion == null || startingVersion.equals("latest")
-        ? new StreamOffset(incarnation, StreamOffset.UNSTARTED, 0)
-        : createOffset(Math.max(incarnation, Long.parseLong(startingVersion) - 1));
+    return new StreamOffset(incarnation, StreamOffset.UNSTARTED, 0, tableId, null, null);
   }
 
   @Override
   public Offset deserializeOffset(String json) {
     StreamOffset offset = StreamOffset.parseJson(json);
     checkState(
-        offset.incarnation == incarnation,
-        "Table %s was dropped and created again after this stream's checkpoint; use a new checkpoint location",
+        offset.incarnation == incarnation
+            && (offset.tableId == null || offset.tableId.equals(tableId)),
+        "This stream's checkpoint belongs to another table than %s, or that table was dropped and created again; use a new checkpoint location",
         table.getName());
+    // The first release stored a starting-version above the head as an offset.
+    checkState(
+        offset.version <= head.getVersion() || offset.tableId == null,
+        "This stream's checkpoint has read version %s, but table %s ends at version %s, so it is an older copy; use a new checkpoint location",
+        offset.version,
+        table.getName(),
+        head.getVersion());
     return offset;
   }
 
   @Override
   public ReadLimit getDefaultReadLimit() {
-    return ReadLimit.maxFiles(maxFileCount);
+    return ReadLimit.maxFiles(options.getMaxFileCount());
   }
 
   @Override
   public void prepareForTriggerAvailableNow() {
-    finalVersion = OptionalLong.of(table.getSnapshot().getVersion());
+    followsHead = false;
   }
 
   @Override
@@ -99,103 +103,183 @@ final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNo
         "Spark calls latestOffset(start, limit) on this source");
   }
 
+  /** Returns null until the table reaches the stream's starting version or time. */
   @Override
-  public Offset latestOffset(Offset startOffset, ReadLimit limit) {
-    StreamOffset start = (StreamOffset) startOffset;
-    long fileLimit =
-        limit instanceof ReadMaxFiles maxFiles ? maxFiles.maxFiles() : Integer.MAX_VALUE;
-    long headVersion = finalVersion.orElseGet(() -> table.getSnapshot().getVersion());
-    if (start.snapshotFileIndex != StreamOffset.COMPLETE) {
-      long version = start.version == StreamOffset.UNSTARTED ? headVersion : start.version;
-      long endIndex = start.snapshotFileIndex + fileLimit;
-      return endIndex >= listSnapshotFiles(start, version).size()
-          ? createOffset(version)
-          : new StreamOffset(incarnation, version, (int) endIndex);
+  public @Nullable Offset latestOffset(Offset start, ReadLimit limit) {
+    MicroBatchBudget budget =
+        limit instanceof ReadAllAvailable
+            ? MicroBatchBudget.createUnlimited()
+            : options.createBudget();
+    return callInterruptibly(() -> findEndOffset((StreamOffset) start, budget)).orElse(null);
+  }
+
+  private Optional<StreamOffset> findEndOffset(StreamOffset start, MicroBatchBudget budget) {
+    if (followsHead) {
+      head = readHead(plannedVersion);
     }
-    long endVersion = start.version;
-    long fileCount = 0;
-    if (headVersion > start.version) {
-      for (HistoryEntry entry : table.readHistory(start.version, headVersion)) {
-        // The rows before a rejected commit are delivered first.
-        if (endVersion > start.version && !skipsChangeCommits && changesRows(entry)) {
-          break;
-        }
-        fileCount += isAppend(entry) ? entry.added().fileCount() : 0;
-        endVersion = entry.version();
-        if (fileCount >= fileLimit) {
-          break;
-        }
+    if (start.snapshotFileIndex == StreamOffset.COMPLETE) {
+      snapshot = null;
+      return Optional.of(
+          start.version >= head.getVersion() ? start : advanceInLog(start.version, budget));
+    }
+    if (start.version != StreamOffset.UNSTARTED) {
+      return Optional.of(advanceInSnapshot(start, budget));
+    }
+    if (options.findStartTime().filter(Instant.now()::isBefore).isPresent()) {
+      return Optional.empty();
+    }
+    Optional<Long> afterVersion = options.resolveStart(table, head);
+    if (afterVersion.isPresent()) {
+      return afterVersion
+          .filter(version -> version <= head.getVersion())
+          .map(version -> advanceInLog(version, budget));
+    }
+    Integer orderFieldId = findWatermark().map(SourceWatermark::fieldId).orElse(null);
+    return Optional.of(
+        advanceInSnapshot(
+            new StreamOffset(incarnation, head.getVersion(), 0, tableId, orderFieldId, null),
+            budget));
+  }
+
+  private StreamOffset advanceInSnapshot(StreamOffset start, MicroBatchBudget budget) {
+    InitialSnapshot initial = loadSnapshot(start);
+    int endIndex = initial.findEndIndex(start.snapshotFileIndex, budget, findWatermark());
+    return new StreamOffset(
+        incarnation,
+        start.version,
+        endIndex == initial.files().size() ? StreamOffset.COMPLETE : endIndex,
+        tableId,
+        start.orderFieldId,
+        null);
+  }
+
+  private StreamOffset advanceInLog(long afterVersion, MicroBatchBudget budget) {
+    long endVersion = afterVersion;
+    for (HistoryEntry entry : table.readHistory(afterVersion, head.getVersion())) {
+      // The rows before a rejected commit are delivered first.
+      if (budget.isExhausted()
+          || (endVersion > afterVersion
+              && options.chooseAction(entry) == StreamOptions.CommitAction.FAIL)) {
+        break;
       }
+      if (readsCommit(entry)) {
+        budget.subtractInput(
+            entry.added().fileCount(), entry.added().byteCount(), entry.added().rowCount());
+      }
+      endVersion = entry.version();
     }
-    return createOffset(endVersion);
+    return new StreamOffset(
+        incarnation, endVersion, StreamOffset.COMPLETE, tableId, null, afterVersion);
   }
 
   @Override
-  public InputPartition[] planInputPartitions(Offset startOffset, Offset endOffset) {
-    StreamOffset start = (StreamOffset) startOffset;
-    StreamOffset end = (StreamOffset) endOffset;
+  public InputPartition[] planInputPartitions(Offset start, Offset end) {
+    List<DataFile> files =
+        callInterruptibly(() -> listFiles((StreamOffset) start, (StreamOffset) end));
+    return FileTask.planTasks(files, createFileReaderFactory().readsFiles());
+  }
+
+  private List<DataFile> listFiles(StreamOffset start, StreamOffset end) {
+    Optional<Long> afterVersion = findAfterVersion(start, end);
+    if (afterVersion.isEmpty()) {
+      List<DataFile> files = loadSnapshot(end).files();
+      return files.subList(
+          start.snapshotFileIndex,
+          end.snapshotFileIndex == StreamOffset.COMPLETE ? files.size() : end.snapshotFileIndex);
+    }
     List<DataFile> files = new ArrayList<>();
-    if (start.snapshotFileIndex != StreamOffset.COMPLETE) {
-      List<DataFile> snapshot = listSnapshotFiles(start, end.version);
-      files.addAll(
-          snapshot.subList(
-              start.snapshotFileIndex,
-              end.snapshotFileIndex == StreamOffset.COMPLETE
-                  ? snapshot.size()
-                  : end.snapshotFileIndex));
-    } else if (end.version > start.version) {
-      snapshotFiles = List.of();
-      snapshotVersion = StreamOffset.UNSTARTED;
-      for (Change change : table.readChanges(start.version, end.version, Predicates.alwaysTrue())) {
-        if (isAppend(change.entry())) {
-          files.addAll(change.addedFiles());
-        }
+    for (Change change :
+        table.readChanges(
+            Math.min(afterVersion.get(), end.version), end.version, Predicates.alwaysTrue())) {
+      if (readsCommit(change.entry())) {
+        files.addAll(change.addedFiles());
       }
     }
-    return FileTask.planTasks(files, readerFactory.readsFiles());
+    return files;
   }
 
-  private static boolean changesRows(HistoryEntry entry) {
-    return entry.kind() == HistoryEntry.Kind.RESTORE
-        || (entry.kind() == HistoryEntry.Kind.WRITE && entry.removed().fileCount() > 0);
+  /** Returns {@link StreamOffset#afterVersion} of {@code end}, which the first release omitted. */
+  private Optional<Long> findAfterVersion(StreamOffset start, StreamOffset end) {
+    if (start.snapshotFileIndex == StreamOffset.COMPLETE) {
+      return Optional.of(start.version);
+    }
+    return start.version == StreamOffset.UNSTARTED
+            && end.tableId == null
+            && end.snapshotFileIndex == StreamOffset.COMPLETE
+        ? options.resolveStart(table, head)
+        : Optional.ofNullable(end.afterVersion);
   }
 
   /** Returns whether the stream delivers the files that {@code entry} adds. */
-  private boolean isAppend(HistoryEntry entry) {
-    if (changesRows(entry)) {
-      checkState(
-          skipsChangeCommits,
-          "Version %s of table %s (%s) changes or deletes rows, which a stream of appends cannot represent; set skip-change-commits=true to ignore such commits",
-          entry.version(),
-          table.getName(),
-          entry.operation());
-      return false;
-    }
-    return entry.kind() != HistoryEntry.Kind.COMPACTION;
+  private boolean readsCommit(HistoryEntry entry) {
+    StreamOptions.CommitAction action = options.chooseAction(entry);
+    checkState(
+        action != StreamOptions.CommitAction.FAIL,
+        "Version %s of table %s (%s) changes or deletes rows, which a stream of appends cannot represent; set skip-change-commits=true to ignore such commits",
+        entry.version(),
+        table.getName(),
+        entry.operation());
+    return action == StreamOptions.CommitAction.READ;
   }
 
-  /** A checkpoint inside the snapshot takes precedence over {@code starting-version}. */
-  private List<DataFile> listSnapshotFiles(StreamOffset start, long version) {
-    if (startingVersion != null && start.version == StreamOffset.UNSTARTED) {
-      return List.of();
-    }
-    if (snapshotVersion != version) {
-      snapshotFiles =
-          table.getSnapshotAt(version).scanFiles(Predicates.alwaysTrue()).stream()
-              .sorted(Comparator.comparing(DataFile::getPath))
-              .toList();
-      snapshotVersion = version;
-    }
-    return snapshotFiles;
+  /**
+   * Returns the head, unless its rows no longer fit the schema that Spark planned the query with.
+   */
+  private static Snapshot readHead(TableVersion planned) {
+    Snapshot head = planned.table().getSnapshot();
+    Schema current = head.getDefinition().getSchema();
+    Optional<Field> changed =
+        StreamSchemas.findReplacedField(planned.getSchema(), current)
+            .or(
+                () ->
+                    planned.getSchema().getFieldsById().values().stream()
+                        .filter(field -> isWidened(field, current.getField(field.id())))
+                        .findFirst());
+    checkState(
+        changed.isEmpty(),
+        "Field %s of table %s was dropped, replaced or widened after the stream was defined; call readStream again and restart the query",
+        changed.map(Field::name).orElse(""),
+        planned.table().getName());
+    return head;
   }
 
-  private StreamOffset createOffset(long version) {
-    return new StreamOffset(incarnation, version, StreamOffset.COMPLETE);
+  private static boolean isWidened(Field original, Field current) {
+    return (current.nullable() && !original.nullable())
+        || (original.type().getChildren().isEmpty() && !original.type().equals(current.type()));
+  }
+
+  private InitialSnapshot loadSnapshot(StreamOffset offset) {
+    if (snapshot == null || snapshot.version() != offset.version) {
+      snapshot = InitialSnapshot.loadFiles(table, offset.version, offset.orderFieldId);
+    }
+    return snapshot;
+  }
+
+  private Optional<SourceWatermark> findWatermark() {
+    return SourceWatermark.findWatermark(
+        query.logicalPlan(), getRelation(), plannedVersion.getSchema());
+  }
+
+  /**
+   * Returns this source in the query's plan. Only its output shows the selected metadata columns.
+   */
+  private LogicalPlan getRelation() {
+    return query
+        .logicalPlan()
+        .find(
+            node ->
+                node instanceof StreamingDataSourceV2ScanRelation relation
+                    && equals(relation.stream()))
+        .get();
+  }
+
+  private FileReaderFactory createFileReaderFactory() {
+    return FileReaderFactory.createFactory(plannedVersion, getRelation().schema(), List.of());
   }
 
   @Override
   public PartitionReaderFactory createReaderFactory() {
-    return readerFactory;
+    return createFileReaderFactory();
   }
 
   @Override
@@ -203,4 +287,9 @@ final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNo
 
   @Override
   public void stop() {}
+
+  @Override
+  public String toString() {
+    return "Tablelog[" + table.getName() + "]";
+  }
 }

@@ -4,6 +4,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.spark.convert.SparkPredicates;
+import io.tablelog.spark.session.Interrupts;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Arrays;
 import java.util.List;
@@ -114,7 +115,7 @@ public final class QueryScan extends FileScan {
 
   @Override
   public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
-    return new AppendStream(getVersion(), createFactory(), options);
+    return Interrupts.callInterruptibly(() -> new AppendStream(getVersion(), options));
   }
 
   /** Equal scans let Spark reuse exchanges and subqueries. */

@@ -1,87 +1,134 @@
 package io.tablelog.spark.write;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+import static java.util.stream.Collectors.toMap;
 
-import com.google.common.base.CaseFormat;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.Table;
+import io.tablelog.spark.option.OptionSet;
+import io.tablelog.spark.option.OptionSpec;
+import io.tablelog.spark.option.OptionValues;
+import io.tablelog.spark.session.StreamingQueries;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.internal.SQLConf;
-import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Derives the batch id of a write from its options, its session or its streaming query. */
+/** Derives the batch id of a statement from its options or its session. */
 public final class BatchIds {
-  private static final String WRITER_ID = "writer-id";
-  private static final String BATCH_NUMBER = "batch-number";
-  private static final String SOURCE_ID = "source-id";
+  static final OptionSpec<String> WRITER_ID =
+      OptionSpec.ofText("writer-id").withAliases("txnAppId");
+  private static final OptionSpec<Long> BATCH_NUMBER =
+      OptionSpec.ofLong("batch-number", 0).withAliases("txnVersion");
+  private static final OptionSpec<String> SOURCE_ID =
+      OptionSpec.of("source-id", "text", text -> text);
+
+  /** The write options that name a batch. */
+  public static final List<OptionSpec<?>> OPTIONS = List.of(WRITER_ID, BATCH_NUMBER, SOURCE_ID);
+
+  private static final String PREFIX = "spark.tablelog.";
+  private static final String DELTA_PREFIX = "spark.databricks.delta.write.";
+  private static final String DELTA_AUTO_RESET = DELTA_PREFIX + "txnVersion.autoReset.enabled";
 
   private BatchIds() {}
 
   /**
-   * Returns the batch id that the write options or else the session name, if any. The session's
-   * batch number is unset, because the next statement would be discarded as a duplicate of this
-   * one.
+   * Returns the batch id that {@code options} or else the session name, if any. Other options are
+   * ignored. The session's batch number is unset, because the next statement could be discarded as
+   * a duplicate of this one. Delta's setting is unset only where Delta would unset it.
    */
+  @CanIgnoreReturnValue
   public static Optional<BatchId> takeBatchId(Map<String, String> options) {
-    if (options.containsKey(WRITER_ID)
-        || options.containsKey(BATCH_NUMBER)
-        || options.containsKey(SOURCE_ID)) {
-      return parseBatchId(key -> key, options::get);
+    Optional<BatchId> batch = findBatchId(options);
+    if (selectBatchOptions(options).isEmpty()) {
+      unsetBatchNumber(PREFIX);
+      if (Boolean.parseBoolean(getSettings().getConfString(DELTA_AUTO_RESET, "false"))) {
+        unsetBatchNumber(DELTA_PREFIX);
+      }
     }
-    SQLConf settings = SparkSession.active().sessionState().conf();
-    Optional<BatchId> batch =
-        parseBatchId(BatchIds::toSessionKey, key -> settings.getConfString(key, null));
-    settings.unsetConf(toSessionKey(BATCH_NUMBER));
     return batch;
   }
 
-  /** SQL's SET statement does not accept hyphens. */
-  private static String toSessionKey(String option) {
-    return "spark.tablelog." + CaseFormat.LOWER_HYPHEN.to(CaseFormat.LOWER_CAMEL, option);
+  /** Returns the original commit if a write with {@code options} is a rerun. Changes no setting. */
+  public static Optional<Committed> findDuplicate(
+      Table table, Map<String, String> options, String operation) {
+    return callInterruptibly(
+        () -> findBatchId(options).flatMap(batch -> findDuplicate(table, batch, operation)));
   }
 
-  private static Optional<BatchId> parseBatchId(
-      UnaryOperator<String> toKey, Function<String, @Nullable String> findSetting) {
-    String writerId = findSetting.apply(toKey.apply(WRITER_ID));
-    String batchNumber = findSetting.apply(toKey.apply(BATCH_NUMBER));
-    String sourceId = findSetting.apply(toKey.apply(SOURCE_ID));
-    if (writerId == null && batchNumber == null && sourceId == null) {
+  private static Optional<Committed> findDuplicate(Table table, BatchId batch, String operation) {
+    Optional<MicroBatch> origin =
+        findMicroBatch().filter(running -> running.getSourceId().equals(batch.sourceId()));
+    return origin.isEmpty()
+        ? table.findDuplicate(batch, operation)
+        : table
+            .findBatch(batch)
+            .map(original -> origin.get().confirmDuplicate(table, original, operation));
+  }
+
+  private static Optional<BatchId> findBatchId(Map<String, String> options) {
+    return parseBatchId("write option", selectBatchOptions(options))
+        .or(() -> parseBatchId(PREFIX + "* setting", listSettings(PREFIX)))
+        .or(
+            () ->
+                parseBatchId(
+                    DELTA_PREFIX + "* setting", selectBatchOptions(listSettings(DELTA_PREFIX))));
+  }
+
+  private static Optional<BatchId> parseBatchId(String kind, Map<String, String> input) {
+    if (input.isEmpty()) {
       return Optional.empty();
     }
-    if (writerId == null || batchNumber == null || !batchNumber.matches("[0-9]{1,18}")) {
-      throw new IllegalArgumentException(
-          "Each write requires a writer id and its own non-negative batch number, or neither; found %s=%s and %s=%s"
-              .formatted(toKey.apply(WRITER_ID), writerId, toKey.apply(BATCH_NUMBER), batchNumber));
-    }
-    return Optional.of(
-        BatchId.of(writerId, Long.parseLong(batchNumber))
-            .withSourceId(Objects.requireNonNullElse(sourceId, "")));
+    OptionValues values = OptionSet.of(kind).withOptions(OPTIONS).parseOptions(input);
+    Optional<String> writerId = values.findValue(WRITER_ID);
+    Optional<Long> batchNumber = values.findValue(BATCH_NUMBER);
+    checkArgument(
+        writerId.isPresent() && batchNumber.isPresent(),
+        "Each write requires a writer id and its own non-negative batch number, or neither; the %ss are %s",
+        kind,
+        input);
+    // In foreachBatch, the numbers start again when the checkpoint is lost.
+    String sourceId =
+        values
+            .findValue(SOURCE_ID)
+            .or(() -> findMicroBatch().map(MicroBatch::getSourceId))
+            .orElse("");
+    return Optional.of(BatchId.of(writerId.get(), batchNumber.get()).withSourceId(sourceId));
   }
 
-  /**
-   * Returns the id of a micro-batch. Its source id is a hash of its end offsets, so that an epoch
-   * number that is reused for other input, after a checkpoint was damaged or lost, is an error.
-   */
-  static BatchId createEpochId(Map<String, String> options, String queryId, long epochId) {
-    StreamExecution query =
-        SparkSession.active().sharedState().activeStreamingQueries().get(UUID.fromString(queryId));
-    checkState(query != null, "Streaming query %s is no longer active", queryId);
-    String offsets =
-        CollectionConverters.asJava(query.availableOffsets().baseMap()).values().stream()
-            .map(offset -> offset.json())
-            .sorted()
-            .collect(Collectors.joining("\n"));
-    return BatchId.of(options.getOrDefault(WRITER_ID, "spark-" + queryId), epochId)
-        .withSourceId(Hashing.murmur3_128().hashString(offsets, UTF_8).toString());
+  private static Optional<MicroBatch> findMicroBatch() {
+    return StreamingQueries.findCurrentQuery().map(MicroBatch::of);
+  }
+
+  private static Map<String, String> selectBatchOptions(Map<String, String> options) {
+    return Maps.filterKeys(
+        options, key -> OPTIONS.stream().anyMatch(option -> option.matchesKey(key)));
+  }
+
+  /** Returns the settings that the user has made under {@code prefix}, without that prefix. */
+  private static Map<String, String> listSettings(String prefix) {
+    return CollectionConverters.asJava(getSettings().getAllConfs()).entrySet().stream()
+        .filter(
+            setting ->
+                setting.getKey().startsWith(prefix)
+                    && !setting.getKey().startsWith(CommitReports.PREFIX))
+        .collect(
+            toMap(setting -> setting.getKey().substring(prefix.length()), Map.Entry::getValue));
+  }
+
+  private static void unsetBatchNumber(String prefix) {
+    listSettings(prefix).keySet().stream()
+        .filter(BATCH_NUMBER::matchesKey)
+        .forEach(name -> getSettings().unsetConf(prefix + name));
+  }
+
+  private static SQLConf getSettings() {
+    return SparkSession.active().sessionState().conf();
   }
 }

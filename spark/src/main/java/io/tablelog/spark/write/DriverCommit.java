@@ -1,7 +1,9 @@
 package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.FileAllocator;
@@ -13,14 +15,11 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The driver's side of one commit: a blind append unless the write reads or removes files. */
 final class DriverCommit {
-  private static final Logger LOG = LoggerFactory.getLogger(DriverCommit.class);
-
   private final TableVersion target;
+  private final ReadSet reads;
   private final @Nullable Replacement replacement;
   private final TableWrite write;
 
@@ -32,14 +31,17 @@ final class DriverCommit {
         "Cannot write to an earlier version of table %s",
         target.table().getName());
     this.target = target;
+    this.reads = reads;
     this.replacement = replacement;
     if (replacement != null) {
       replacement.addReads(reads);
     }
     this.write =
-        replacement == null && reads.isEmpty()
-            ? target.table().beginAppend()
-            : reads.beginTransaction();
+        callInterruptibly(
+            () ->
+                replacement == null && reads.isEmpty()
+                    ? target.table().beginAppend()
+                    : reads.beginTransaction());
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
     write.setOperation(operation);
     if (replacement != null && write instanceof Transaction transaction) {
@@ -63,25 +65,27 @@ final class DriverCommit {
   /**
    * Commits the files of the task attempts that Spark accepted. Other attempts wrote to other
    * paths, which no commit names. A named batch is committed even if it is empty, because its rerun
-   * may not be.
+   * may not be. Any other empty write returns the version that it was planned on.
    */
-  void commitFiles(List<DataFile> files, Optional<BatchId> batch) {
+  @CanIgnoreReturnValue
+  Committed commitFiles(List<DataFile> files, Optional<BatchId> batch) {
+    Committed committed = callInterruptibly(() -> sendCommit(files, batch));
+    releaseLease();
+    reads.recordCommit();
+    CommitReports.reportCommit(target.table(), committed);
+    return committed;
+  }
+
+  private Committed sendCommit(List<DataFile> files, Optional<BatchId> batch) {
     List<DataFile> removedFiles = List.of();
     if (replacement != null && write instanceof Transaction transaction) {
       removedFiles = replacement.findFiles(transaction, files);
       transaction.removeFiles(removedFiles);
     }
     write.addFiles(files);
-    if (!files.isEmpty() || !removedFiles.isEmpty() || batch.isPresent()) {
-      Committed committed =
-          batch.isPresent() ? write.commitBatch(batch.get()) : write.commitWithoutBatchId();
-      LOG.info(
-          "Table {} has batch {} in version={}, duplicate={}",
-          target.table().getName(),
-          batch.orElse(null),
-          committed.version(),
-          committed.duplicate());
+    if (files.isEmpty() && removedFiles.isEmpty() && batch.isEmpty()) {
+      return new Committed(target.snapshot().getVersion(), false);
     }
-    releaseLease();
+    return batch.map(write::commitBatch).orElseGet(write::commitWithoutBatchId);
   }
 }

@@ -9,15 +9,18 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.spark.read.FileScan;
 import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ public final class ReadSet {
   private final TableVersion target;
   private final List<Predicate> predicates = new ArrayList<>();
   private @Nullable Snapshot oldestSnapshot;
+  private @Nullable LogicalPlan microBatchPlan;
 
   private ReadSet(TableVersion target) {
     this.target = target;
@@ -35,10 +39,36 @@ public final class ReadSet {
 
   /** Returns the reads of the SQL execution that runs on this thread. */
   static ReadSet findReads(TableVersion target) {
-    return findReads(
-        target,
+    LogicalPlan plan =
         SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId())
-            .optimizedPlan());
+            .optimizedPlan();
+    ReadSet reads = findReads(target, plan);
+    StreamingQueries.findCurrentQuery()
+        .filter(query -> query.sink() instanceof ForeachBatchSink)
+        .ifPresent(query -> reads.addMicroBatch(query.lastExecution().optimizedPlan()));
+    return reads;
+  }
+
+  /**
+   * Adds the reads behind the rows of foreachBatch, which Spark passes without their plan. Only the
+   * micro-batch's first commit to the table has them, because later ones would conflict with it.
+   */
+  private void addMicroBatch(LogicalPlan plan) {
+    if (plan.getTagValue(getCommitTag()).isEmpty()) {
+      addPlan(plan);
+      microBatchPlan = plan;
+    }
+  }
+
+  /** Records that a commit has validated these reads. */
+  void recordCommit() {
+    if (microBatchPlan != null) {
+      microBatchPlan.setTagValue(getCommitTag(), true);
+    }
+  }
+
+  private TreeNodeTag<Boolean> getCommitTag() {
+    return new TreeNodeTag<>("tablelog.committed." + target.getTableId());
   }
 
   public static ReadSet findReads(TableVersion target, LogicalPlan plan) {

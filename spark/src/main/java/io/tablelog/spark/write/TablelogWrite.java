@@ -20,12 +20,10 @@ import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.RequiresDistributionAndOrdering;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
-import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
-import org.jspecify.annotations.Nullable;
 
 /** A batch write, or one micro-batch of a streaming write. */
-final class TablelogWrite implements RequiresDistributionAndOrdering {
+final class TablelogWrite implements RequiresDistributionAndOrdering, RetryableWrite {
   private final TableVersion target;
   private final LogicalWriteInfo info;
   private final String operation;
@@ -110,46 +108,15 @@ final class TablelogWrite implements RequiresDistributionAndOrdering {
   @Override
   public StreamingWrite toStreaming() {
     streaming = true;
-    var conversion = InputColumns.createConversion(target, info.schema());
-    return new StreamingWrite() {
-      private @Nullable DriverCommit commit;
-
-      @Override
-      public StreamingDataWriterFactory createStreamingWriterFactory(
-          PhysicalWriteInfo physicalInfo) {
-        commit =
-            new DriverCommit(
-                target,
-                "streaming " + operation,
-                ReadSet.createEmpty(target),
-                findReplacement.get().orElse(null));
-        return new TaskWriterFactory(target.getFiles(), commit.getFileAllocator(), conversion);
-      }
-
-      @Override
-      public boolean useCommitCoordinator() {
-        return false;
-      }
-
-      @Override
-      public void commit(long epochId, WriterCommitMessage[] messages) {
-        DriverCommit epoch = commit;
-        commit = null;
-        if (epoch == null) {
-          throw new UnsupportedOperationException(
-              "The Tablelog sink does not support the continuous trigger");
-        }
-        epoch.commitFiles(
-            collectFiles(messages),
-            Optional.of(BatchIds.createEpochId(info.options(), info.queryId(), epochId)));
-      }
-
-      @Override
-      public void abort(long epochId, WriterCommitMessage[] messages) {}
-    };
+    return new MicroBatchWrite(target, info, operation, findReplacement.get().orElse(null));
   }
 
-  private static List<DataFile> collectFiles(WriterCommitMessage[] messages) {
+  @Override
+  public Optional<Runnable> planRerun() {
+    return RetryableWrite.planRerun(target.table(), info.options(), operation);
+  }
+
+  static List<DataFile> collectFiles(WriterCommitMessage[] messages) {
     return Arrays.stream(messages)
         .flatMap(message -> ((TaskWriter.WrittenFiles) message).files().stream())
         .toList();

@@ -1,0 +1,45 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.session.StreamingQueries;
+import java.util.List;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.plans.logical.EventTimeWatermark;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * The watermark that a query applies to the rows of one source.
+ *
+ * @param fieldId the table column that alone advances the watermark. Null if the event time is
+ *     computed, or if other rows advance it too.
+ */
+record SourceWatermark(@Nullable Integer fieldId, long delayMicros) {
+  static Optional<SourceWatermark> findWatermark(
+      LogicalPlan query, LogicalPlan source, Schema schema) {
+    List<SourceWatermark> watermarks =
+        StreamingQueries.listNodes(query)
+            .filter(node -> node instanceof EventTimeWatermark && node.exists(source::equals))
+            .map(node -> of((EventTimeWatermark) node, source, schema))
+            .distinct()
+            .toList();
+    return watermarks.size() > 1
+        ? Optional.of(new SourceWatermark(null, 0))
+        : watermarks.stream().findFirst();
+  }
+
+  private static SourceWatermark of(EventTimeWatermark node, LogicalPlan source, Schema schema) {
+    // A union gives the attributes of its first branch to the rows of all branches.
+    boolean hasOneInput = node.collectLeaves().count(LogicalPlan::isStreaming) == 1;
+    Integer fieldId =
+        CollectionConverters.asJava(source.output()).stream()
+            .filter(column -> hasOneInput && column.exprId().equals(node.eventTime().exprId()))
+            .flatMap(column -> schema.findField(column.name()).stream())
+            .map(Field::id)
+            .findFirst()
+            .orElse(null);
+    return new SourceWatermark(fieldId, 1000 * EventTimeWatermark.getDelayMs(node.delay()));
+  }
+}

@@ -1,0 +1,124 @@
+package io.tablelog.spark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.hash.Hashing;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.apache.commons.lang3.reflect.MethodUtils;
+import org.apache.spark.sql.connector.read.streaming.Offset;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * The identity of a micro-batch: the entry of the checkpoint's offset log that defines it. Offsets
+ * alone do not identify it, because a file source's offset is a counter, and two queries can read
+ * the same offsets.
+ *
+ * @param planningTime the entry's timestamp. A replay keeps it; an epoch that is planned again,
+ *     after its entry was lost, gets a new one.
+ * @param replayed whether an earlier run of the query planned it
+ */
+record MicroBatch(
+    UUID queryId, long epoch, Instant planningTime, String offsetHash, boolean replayed) {
+  private static final String SEPARATOR = "/";
+
+  /** How far the driver's clock may be ahead of the committer's, for commits that name no query. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(10);
+
+  /** Returns the micro-batch that {@code query} is running. */
+  static MicroBatch of(StreamExecution query) {
+    String offsets =
+        CollectionConverters.asJava(query.availableOffsets().baseMap()).values().stream()
+            .map(Offset::json)
+            .sorted()
+            .collect(joining("\n"));
+    return new MicroBatch(
+        query.id(),
+        query.getLatestExecutionContext().batchId(),
+        getPlanningTime(query),
+        Hashing.murmur3_128().hashString(offsets, UTF_8).toString(),
+        query.getLatestExecutionContext().getDuration("walCommit").isEmpty());
+  }
+
+  /** Uses reflection, because the type of the metadata differs between Spark 4.1 and 4.2. */
+  private static Instant getPlanningTime(StreamExecution query) {
+    try {
+      Object metadata =
+          MethodUtils.invokeMethod(query.getLatestExecutionContext(), "offsetSeqMetadata");
+      return Instant.ofEpochMilli((Long) MethodUtils.invokeMethod(metadata, "batchTimestampMs"));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot read the timestamp of a micro-batch", e);
+    }
+  }
+
+  String getSourceId() {
+    return queryId
+        + SEPARATOR
+        + planningTime.toEpochMilli()
+        + SEPARATOR
+        + offsetHash.substring(0, 8);
+  }
+
+  BatchId getBatchId(String writerId) {
+    return BatchId.of(writerId, epoch).withSourceId(getSourceId());
+  }
+
+  /** Returns whether an earlier attempt of this micro-batch made the commit {@code original}. */
+  boolean madeCommit(Table table, CommittedBatch original) {
+    String sourceId = original.batch().sourceId();
+    if (!sourceId.isEmpty() && !sourceId.equals(offsetHash)) {
+      return sourceId.equals(getSourceId());
+    }
+    // The first release stored only the offsets' hash, and nothing in foreachBatch. Such a commit
+    // is from this micro-batch only if the micro-batch was planned before it.
+    long version = original.version();
+    Instant commitTime = table.readHistory(version - 1, version).iterator().next().timestamp();
+    return replayed && planningTime.isBefore(commitTime.plus(MAX_CLOCK_SKEW));
+  }
+
+  /** Returns whether the source id of {@code batch} names another query than this one. */
+  boolean namesOtherQuery(BatchId batch) {
+    return batch.sourceId().contains(SEPARATOR)
+        && !batch.sourceId().startsWith(queryId + SEPARATOR);
+  }
+
+  /**
+   * Returns {@code original} as the result of this micro-batch.
+   *
+   * @throws IllegalStateException if other work made that commit, or a restore has undone it
+   */
+  Committed confirmDuplicate(Table table, CommittedBatch original, String operation) {
+    if (!madeCommit(table, original)) {
+      throw createReuseError(table, original);
+    }
+    OptionalLong restore = table.findUndoingRestore(original.version());
+    checkState(
+        restore.isEmpty(),
+        "Micro-batch %s was committed as version %s of table %s, which the restore in version %s undid. Set a new writer id to write it again",
+        epoch,
+        original.version(),
+        table.getName(),
+        restore.orElse(0));
+    return table.findDuplicate(original.batch(), operation).orElseThrow();
+  }
+
+  IllegalStateException createReuseError(Table table, CommittedBatch original) {
+    return new IllegalStateException(
+        "Cannot write micro-batch %s: batch %s of writerId=%s was committed as version %s of table %s, and this query's checkpoint does not record it. The checkpoint is new or was rolled back, or two queries share the writer id. Use the checkpoint that wrote that version, or set a new writer id to write all input from here on, including any that the table has"
+            .formatted(
+                epoch,
+                original.batch().batchNumber(),
+                original.batch().writerId(),
+                original.version(),
+                table.getName()));
+  }
+}

@@ -1,0 +1,24 @@
+package io.tablelog.spark.write;
+
+import io.tablelog.client.Table;
+import java.util.Map;
+import java.util.Optional;
+
+/** A write that the planner omits if its batch is committed already. */
+public interface RetryableWrite {
+  /** Returns the action that replaces the write, if it is a rerun. Changes nothing itself. */
+  Optional<Runnable> planRerun();
+
+  /**
+   * Implements {@link #planRerun()}: the action consumes the batch id and reports the duplicate.
+   */
+  static Optional<Runnable> planRerun(Table table, Map<String, String> options, String operation) {
+    return BatchIds.findDuplicate(table, options, operation)
+        .map(
+            duplicate ->
+                () -> {
+                  BatchIds.takeBatchId(options);
+                  CommitReports.reportCommit(table, duplicate);
+                });
+  }
+}

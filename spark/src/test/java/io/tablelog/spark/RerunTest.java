@@ -1,0 +1,101 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.OperationMismatchException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RerunTest extends SparkFixture {
+  @BeforeEach
+  void createTable() {
+    runSql("CREATE TABLE t (id BIGINT)");
+  }
+
+  private void runBatch(int batchNumber, String statement) {
+    runSql(
+        "SET spark.tablelog.writerId=nightly",
+        "SET spark.tablelog.batchNumber=" + batchNumber,
+        statement);
+  }
+
+  private void assertLastCommit(long expectedVersion, boolean expectedDuplicate) {
+    assertThat(spark.conf().get("spark.tablelog.lastCommit.version"))
+        .asLong()
+        .isEqualTo(expectedVersion);
+    assertThat(spark.conf().get("spark.tablelog.lastCommit.duplicate"))
+        .asBoolean()
+        .isEqualTo(expectedDuplicate);
+  }
+
+  @Test
+  void acceptsEverySpellingOfBatchId() {
+    boolean duplicate = false;
+    for (Map<String, String> options :
+        List.of(
+            Map.of("txnAppId", "w", "txnVersion", "1"),
+            Map.of("writerId", "w", "batchNumber", "1"),
+            Map.of("writer-id", "w", "batch-number", "1"))) {
+      spark.range(1).write().options(options).mode("append").saveAsTable("t");
+      assertLastCommit(2, duplicate);
+      duplicate = true;
+    }
+    runSql(
+        "SET spark.databricks.delta.write.txnAppId=w",
+        "SET spark.databricks.delta.write.txnVersion=1",
+        "INSERT INTO t VALUES (0)",
+        "SET spark.databricks.delta.write.txnVersion.autoReset.enabled=true",
+        "INSERT INTO t VALUES (0)");
+    assertThatThrownBy(() -> runSql("INSERT INTO t VALUES (0)"))
+        .hasMessageContaining("its own non-negative batch number");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("0");
+  }
+
+  @Test
+  void refusesMisspelledSetting() {
+    assertThatThrownBy(() -> runSql("SET spark.tablelog.writer=w", "INSERT INTO t VALUES (0)"))
+        .hasMessageContaining("setting writer is not supported");
+  }
+
+  @Test
+  void refusesDeleteWithBatchIdOfAppend() {
+    runBatch(1, "INSERT INTO t SELECT * FROM range(0, 2, 1, 1)");
+    for (String delete : List.of("DELETE FROM t", "DELETE FROM t WHERE id = 1")) {
+      assertThatThrownBy(() -> runBatch(1, delete))
+          .isInstanceOf(OperationMismatchException.class)
+          .hasMessageContaining("version 2");
+    }
+  }
+
+  @Test
+  void skipsQueryOfCommittedMerge() {
+    String merge =
+        "MERGE INTO t USING (SELECT run_hook(id * 0) AS id FROM range(2)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *";
+    registerHook(() -> {});
+    runBatch(1, merge);
+    AtomicBoolean evaluated = new AtomicBoolean();
+    registerHook(() -> evaluated.set(true));
+    runBatch(1, "EXPLAIN " + merge);
+    runSql(merge);
+    assertLastCommit(2, true);
+    assertThat(evaluated).isFalse();
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("0", "0");
+  }
+
+  @Test
+  void keepsLaterAppendsWhenReplaceIsRerun() {
+    for (String table : List.of("t", "created")) {
+      String replace = "CREATE OR REPLACE TABLE " + table + " AS SELECT 1L AS id";
+      runBatch(1, replace);
+      long version = getVersion(table);
+      runBatch(2, "INSERT INTO " + table + " VALUES (2)");
+      runBatch(1, replace);
+      assertLastCommit(version, true);
+      assertThat(queryRows("SELECT * FROM " + table)).containsExactlyInAnyOrder("1", "2");
+    }
+  }
+}

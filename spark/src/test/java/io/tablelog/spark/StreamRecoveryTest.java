@@ -1,0 +1,205 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.Test;
+
+class StreamRecoveryTest extends StreamFixture {
+  private static final Map<String, String> LOADER = Map.of("writer-id", "loader");
+  private static final String REUSE_ERROR = "this query's checkpoint does not record it";
+
+  private void addFile(int firstId) throws IOException {
+    Path files = Files.createDirectories(directory.resolve("files"));
+    Files.writeString(files.resolve(firstId + ".csv"), firstId + ",a\n" + (firstId + 1) + ",a\n");
+  }
+
+  private void loadFiles(Map<String, String> options) throws Exception {
+    runStream(
+        spark.readStream().schema("id BIGINT, p STRING").csv(directory.resolve("files").toString()),
+        "output",
+        "checkpoint",
+        options);
+  }
+
+  private void appendEachBatch(Dataset<Row> input) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> append =
+        (rows, epoch) ->
+            rows.writeTo("output")
+                .option("txnAppId", "loader")
+                .option("txnVersion", epoch)
+                .append();
+    createWriter(input)
+        .foreachBatch(append)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+
+  @Test
+  void reportsReplayedMicroBatchAsDuplicate() throws Exception {
+    copyStream(Map.of());
+    // The state after a driver is killed between the table's commit and Spark's.
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    StreamingQuery query =
+        createWriter(readInput()).trigger(Trigger.AvailableNow()).toTable("output");
+    query.awaitTermination();
+    assertOutput("1", "2", "3", "4");
+    assertThat(query.recentProgress())
+        .extracting(progress -> progress.sink().metrics())
+        .containsExactly(
+            Map.of("version", "2", "duplicate", "true"),
+            Map.of("version", "3", "duplicate", "false"));
+  }
+
+  @Test
+  void recognizesReplayAfterWriterIdChanged() throws Exception {
+    runStream(readInput(), "output", "checkpoint", LOADER);
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    runStream(readInput(), "output", "checkpoint", Map.of("writerId", "renamed"));
+    assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
+  void refusesNewCheckpointWithUsedWriterId() throws Exception {
+    addFile(1);
+    loadFiles(LOADER);
+    addFile(3);
+    deleteCheckpoint();
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> loadFiles(LOADER)).hasMessageContainingAll(REUSE_ERROR, "version 2");
+    }
+    assertOutput("1", "2");
+  }
+
+  @Test
+  void refusesRolledBackCheckpoint() throws Exception {
+    addFile(1);
+    loadFiles(Map.of());
+    deleteFromCheckpoint("commits/0", "offsets/0", "sources/0/0");
+    addFile(3);
+    assertThatThrownBy(() -> loadFiles(Map.of())).hasMessageContaining(REUSE_ERROR);
+    assertOutput("1", "2");
+  }
+
+  @Test
+  void refusesSameQueryFromNewCheckpointUntilTableIsEmpty() throws Exception {
+    addFile(1);
+    loadFiles(Map.of());
+    deleteCheckpoint();
+    assertThatThrownBy(() -> loadFiles(Map.of())).hasMessageContaining("from another checkpoint");
+    runSql("TRUNCATE TABLE output");
+    loadFiles(Map.of());
+    assertOutput("1", "2");
+  }
+
+  @Test
+  void distinguishesCopiedQueries() throws Exception {
+    runStream(readInput().where("id = 1"), "output", "first", LOADER);
+    assertThatThrownBy(() -> runStream(readInput().where("id = 2"), "output", "second", LOADER))
+        .hasMessageContaining(REUSE_ERROR);
+    runStream(readInput().where("id = 2"), "output", "second", Map.of());
+    runStream(readInput().where("id = 3"), "output", "third", Map.of());
+    assertThatThrownBy(() -> runStream(readInput().where("id = 3"), "output", "fourth", Map.of()))
+        .hasMessageContaining("from another checkpoint");
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void refusesReplayThatRestoreUndid() throws Exception {
+    copyStream(Map.of());
+    deleteFromCheckpoint("commits/0");
+    catalog.loadTable("output").restoreVersion(1);
+    assertThatThrownBy(() -> copyStream(Map.of()))
+        .hasMessageContaining("restore in version 3 undid");
+    runStream(readInput(), "output", "checkpoint", LOADER);
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void refusesTableRestoredFurtherThanCheckpoint() throws Exception {
+    copyStream(Map.of("maxFilesPerTrigger", "2"));
+    deleteFromCheckpoint("commits/1", "offsets/1");
+    catalog.loadTable("output").restoreVersion(1);
+    assertThatThrownBy(() -> runStream(readInput(), "output", "checkpoint", LOADER))
+        .hasMessageContaining("Restore version 2");
+    catalog.loadTable("output").restoreVersion(2);
+    runStream(readInput(), "output", "checkpoint", LOADER);
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void refusesCheckpointOfAnotherSink() throws Exception {
+    runStream(readInput(), "output", "checkpoint", LOADER);
+    runSql("INSERT INTO input VALUES (4, 'a')", "DROP TABLE output");
+    for (String table : List.of("output", "other")) {
+      assertThatThrownBy(() -> runStream(readInput(), table, "checkpoint", LOADER))
+          .hasMessageContaining("lacks the micro-batches 0 to 0");
+    }
+  }
+
+  @Test
+  void tiesForeachBatchToItsCheckpoint() throws Exception {
+    appendEachBatch(readInput());
+    deleteFromCheckpoint("commits/0");
+    appendEachBatch(readInput());
+    deleteCheckpoint();
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    assertThatThrownBy(() -> appendEachBatch(readInput())).hasStackTraceContaining(REUSE_ERROR);
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void refusesForeachBatchWhoseNumberHasNoSourceId() {
+    catalog.loadTable("output").commitFiles(List.of(), BatchId.of("loader", 0));
+    assertThatThrownBy(() -> appendEachBatch(readInput())).hasStackTraceContaining(REUSE_ERROR);
+  }
+
+  private Dataset<Row> readNewIdsDuringInsert() {
+    registerHook(runConcurrently("INSERT INTO output VALUES (2, 'b')"));
+    return readInput()
+        .selectExpr("run_hook(id) AS id", "p")
+        .join(spark.table("output"), "id", "left_anti");
+  }
+
+  @Test
+  void serializesAntiJoinOfItsOwnSink() throws Exception {
+    Dataset<Row> newRows = readNewIdsDuringInsert();
+    assertThatThrownBy(() -> runStream(newRows, "output", "checkpoint", Map.of()))
+        .hasRootCauseInstanceOf(CommitConflictException.class);
+    runStream(newRows, "output", "checkpoint", Map.of());
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void serializesAntiJoinBeforeForeachBatch() throws Exception {
+    Dataset<Row> newRows = readNewIdsDuringInsert();
+    assertThatThrownBy(() -> appendEachBatch(newRows))
+        .hasRootCauseInstanceOf(CommitConflictException.class);
+    VoidFunction2<Dataset<Row>, Long> appendInTwoSteps =
+        (rows, epoch) -> {
+          rows.where("id < 3").writeTo("output").append();
+          rows.where("id >= 3").writeTo("output").append();
+        };
+    createWriter(newRows)
+        .foreachBatch(appendInTwoSteps)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+    assertOutput("1", "2", "3");
+  }
+}
