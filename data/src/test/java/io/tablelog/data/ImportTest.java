@@ -17,6 +17,7 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,10 @@ class ImportTest extends WarehouseTest {
           q=1/0.parquet | SELECT 1 AS id | not partitioned by 'q'
           0.parquet | SELECT 1 AS id | neither the path nor the file
           0.parquet | SELECT 1 AS id, unnest([1, 2]) AS p | do not show a single value
+          p=%FF/0.parquet | SELECT 1 AS id | does not encode valid UTF-8
+          p=1/0.parquet | SELECT 1 AS Id | spelled as one of [id, ID]
+          p=1/00000-0-9c12d441-03fe-4693-9a96-a0705ddf69c1.parquet | SELECT 1 AS id | pyiceberg
+          deletion_vector_9c12d441-03fe-4693-9a96-a0705ddf69c1.bin | SELECT 1 AS id | Delta table
           _delta_log/0.parquet | SELECT 1 AS id | Delta table
           .hoodie/0.commit | SELECT 1 AS id | Hudi table
           _spark_metadata/0 | SELECT 1 AS id | streaming file sink
@@ -170,6 +175,43 @@ class ImportTest extends WarehouseTest {
           .hasMessageContaining("the directory of the new table");
       assertThat(other.listTables()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lake/1.parquet, other/0.parquet", "lake/nested, other", "lake/1.parquet, absent"})
+  void refusesSymbolicLinks(String link, String target) throws Exception {
+    writeParquet("lake/0.parquet", "SELECT 1 AS id");
+    writeParquet("other/0.parquet", "SELECT 2 AS id");
+    Files.createSymbolicLink(directory.resolve(link), directory.resolve(target));
+    assertThatThrownBy(
+            engine.importFiles(createTable("id int"), getLocation())::commitWithoutBatchId)
+        .hasMessageContainingAll(link, "symbolic link");
+  }
+
+  @Test
+  void refusesDeltaFileNamesWithoutSuccessMarker() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      writeParquet(
+          "lake/part-00000-%s-c000.snappy.parquet".formatted(new UUID(0, index)), "SELECT 1 AS id");
+      writeParquet(
+          "plain/part-0000%s-%s-c000.snappy.parquet".formatted(index, new UUID(0, 0)),
+          "SELECT 2 AS id");
+    }
+    Table table = createTable("id int");
+    engine.importFiles(table, directory.resolve("plain").toString()).commitWithoutBatchId();
+    Job job = engine.importFiles(table, getLocation());
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContainingAll("Delta", "_SUCCESS");
+    writeFile("lake/_SUCCESS", "");
+    job.commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1", "1", "2", "2");
+  }
+
+  @Test
+  void refusesFieldIdsOnOnlySomeColumns() throws Exception {
+    writeParquet("lake/0.parquet", "SELECT 1 AS a, 2 AS b", "FIELD_IDS {b: 2}");
+    assertThatThrownBy(
+            engine.importFiles(createTable("a int, b int"), getLocation())::commitWithoutBatchId)
+        .hasMessageContaining("only some fields have an id");
   }
 
   @Test

@@ -241,4 +241,12 @@ class QueryTest extends WarehouseTest {
     }
     assertThatThrownBy(() -> queryRows("FROM missing")).isInstanceOf(TableNotFoundException.class);
   }
+
+  @Test
+  void returnsInfiniteDatesAsText() {
+    assertThat(
+            queryRows(
+                "SELECT DATE 'infinity', [DATE '-infinity'], TIMESTAMP '-infinity', TIMESTAMPTZ 'infinity'"))
+        .containsExactly(List.of("infinity", List.of("-infinity"), "-infinity", "infinity"));
+  }
 }

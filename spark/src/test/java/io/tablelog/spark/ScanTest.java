@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Value;
 import io.tablelog.jobs.parquet.MessageTypes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -263,7 +265,23 @@ class ScanTest extends SparkFixture {
   void matchesAPrefixThatInvalidUtf8Follows() {
     runSql(
         "CREATE TABLE t (id INT, s STRING) PARTITIONED BY (s)",
-        "INSERT INTO t VALUES (1, 'a'), (2, string(X'61FF')), (3, 'b'), (4, NULL)");
+        "INSERT INTO t VALUES (1, 'a'), (2, 'x'), (3, 'b'), (4, NULL)");
+    // Writers refuse such a string, but older tables may hold one.
+    Table table = catalog.loadTable("t");
+    try (Transaction transaction = table.beginTransaction()) {
+      DataFile file = transaction.scanFiles(Predicates.equal("s", "x")).get(0);
+      String path = transaction.getFileAllocator().allocatePath();
+      table.getObjectStore().uploadFile(path, Path.of(table.getLocation(file))).join();
+      transaction.removeFiles(List.of(file));
+      transaction.addFile(
+          DataFile.builder()
+              .setPath(path)
+              .setByteCount(file.getByteCount())
+              .setRowCount(1)
+              .addPartitionValue(2, Value.fromBytes(new byte[] {'a', -1}))
+              .build());
+      transaction.commitWithoutBatchId();
+    }
     assertThat(queryRows("SELECT id FROM t WHERE s LIKE 'a%'")).containsExactlyInAnyOrder("1", "2");
     runSql("DELETE FROM t WHERE s NOT LIKE 'a%'");
     assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2", "4");

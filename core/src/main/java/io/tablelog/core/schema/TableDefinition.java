@@ -2,6 +2,7 @@ package io.tablelog.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import io.tablelog.core.format.PropertyProto;
 import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.format.TableDefinitionProto;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table's schema, identity partitioning and properties. Immutable. */
@@ -65,6 +67,7 @@ public final class TableDefinition implements Serializable {
   }
 
   public static TableDefinition createDefinition(Schema schema, List<String> partitionColumnNames) {
+    schema.checkDistinctPaths();
     List<Integer> ids = partitionColumnNames.stream().map(n -> schema.getField(n).id()).toList();
     return new TableDefinition(schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of());
   }
@@ -133,6 +136,17 @@ public final class TableDefinition implements Serializable {
   }
 
   /**
+   * Returns {@link #getImportedNames} as they are, in lower case and in upper case. Readers that
+   * compare names exactly find a field only under these spellings.
+   */
+  public List<String> getImportedSpellings(int fieldId) {
+    return getImportedNames(fieldId).stream()
+        .flatMap(name -> Stream.of(name, Ascii.toLowerCase(name), Ascii.toUpperCase(name)))
+        .distinct()
+        .toList();
+  }
+
+  /**
    * Applies {@code changes} in order.
    *
    * @throws IllegalArgumentException if a change is not legal
@@ -141,6 +155,10 @@ public final class TableDefinition implements Serializable {
     TableDefinition result = this;
     for (SchemaChange change : changes) {
       result = result.applyChange(change);
+    }
+    // A stored definition may already have such a path, and must remain alterable.
+    if (!schema.findAmbiguousPaths().containsAll(result.schema.findAmbiguousPaths())) {
+      result.schema.checkDistinctPaths();
     }
     return result;
   }

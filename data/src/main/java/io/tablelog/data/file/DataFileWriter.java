@@ -18,7 +18,7 @@ import io.tablelog.data.engine.Sql;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.Transfers;
 import io.tablelog.jobs.compaction.CompactionOptions;
-import io.tablelog.jobs.parquet.ParquetFooter;
+import io.tablelog.jobs.parquet.FileRules;
 import io.tablelog.storage.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,7 +179,7 @@ public final class DataFileWriter {
         UPLOAD_CONCURRENCY,
         local -> {
           DataFile file =
-              ParquetFooter.readFile(local.path())
+              FileRules.checkWrittenFile(local.path())
                   .describeFile(definition)
                   .setPath(allocator.allocatePath())
                   .setPartition(partition == null ? parsePartition(local) : partition)

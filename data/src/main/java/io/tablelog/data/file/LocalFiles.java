@@ -18,6 +18,8 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.Transfers;
+import io.tablelog.jobs.parquet.FileRanges;
+import io.tablelog.jobs.parquet.FileRules;
 import io.tablelog.jobs.parquet.ParquetField;
 import io.tablelog.jobs.parquet.ParquetFooter;
 import java.io.UncheckedIOException;
@@ -103,6 +105,7 @@ public final class LocalFiles implements AutoCloseable {
     ParquetFooter footer;
     try {
       footer = ParquetFooter.readFile(path);
+      FileRules.verifyChecksums(footer, FileRanges.ofFile(path));
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw new TablelogException(
           "Data file %s is missing or damaged: %s".formatted(file.getPath(), e.getMessage()), e);
@@ -134,7 +137,7 @@ public final class LocalFiles implements AutoCloseable {
     groups.forEach(
         (layout, group) ->
             queries.add(
-                "SELECT %s%s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true) AS f(%s)"
+                "SELECT %s%s FROM read_parquet(%s, hive_partitioning = false) AS f(%s)"
                     .formatted(
                         Sql.joinItems(
                             definition.getSchema().getFields(),

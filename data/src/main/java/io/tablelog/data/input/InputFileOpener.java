@@ -13,8 +13,8 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
 import io.tablelog.jobs.parquet.FileRanges;
+import io.tablelog.jobs.parquet.FileRules;
 import io.tablelog.jobs.parquet.ParquetFooter;
-import io.tablelog.jobs.parquet.ValueChecks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -85,7 +85,7 @@ final class InputFileOpener {
   }
 
   private InputFile.Layout describeParquet(Path path, ParquetFooter footer) {
-    ValueChecks.planForCopy(footer).runChecks(FileRanges.ofFile(path));
+    FileRules.checkInputFile(footer, FileRanges.ofFile(path));
     Set<Integer> misleadingIndexes = footer.findColumnsWithMisleadingBounds();
     String reader = ", hive_partitioning = false, can_have_nan = true, int96_as = 'struct')";
     List<InputFile.Column> columns = new ArrayList<>();

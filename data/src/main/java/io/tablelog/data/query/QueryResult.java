@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The rows of a finished query, which spill to disk if they are many. It must be closed.
  *
  * <p>A value is null, an object of a class that {@link Value#toObject} returns, another number, a
- * {@link List}, a {@link Map} for a map or a struct, or text for any other SQL type.
+ * {@link List}, a {@link Map} for a map or a struct, or text for any other SQL type. An infinite
+ * date or timestamp is the text "infinity" or "-infinity".
  */
 public final class QueryResult implements Iterable<List<@Nullable Object>>, AutoCloseable {
   private static final String TABLE = "\"tablelog result\"";

@@ -28,6 +28,8 @@ public final class QueryRunner {
     Session session = database.openSession();
     try {
       session.freezeClock();
+      // With late materialization, DuckDB 2.0.0 fails on ORDER BY with LIMIT over file_index.
+      session.executeSql("SET late_materialization_max_rows = 0");
       SelectStatement statement = new SelectStatement(session, sql);
       List<QueryResult.Scan> scans = new ArrayList<>();
       for (String name : statement.getTableNames()) {

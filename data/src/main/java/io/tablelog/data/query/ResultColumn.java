@@ -86,7 +86,13 @@ final class ResultColumn {
 
   private static @Nullable Object convertObject(@Nullable Object value, ValueType type)
       throws SQLException {
+    if (value instanceof LocalDate date && Math.abs(date.toEpochDay()) == Integer.MAX_VALUE) {
+      return formatInfinity(date.toEpochDay());
+    }
     if (value instanceof Long count && type.name().startsWith("TIMESTAMP")) {
+      if (Math.abs(count) == Long.MAX_VALUE) {
+        return formatInfinity(count);
+      }
       Instant instant =
           Instant.EPOCH.plus(
               count, type.name().endsWith("_NS") ? ChronoUnit.NANOS : ChronoUnit.MICROS);
@@ -126,6 +132,10 @@ final class ResultColumn {
       return entries;
     }
     return value.toString();
+  }
+
+  private static String formatInfinity(long count) {
+    return count < 0 ? "-infinity" : "infinity";
   }
 
   private static @Nullable Object convertChild(

@@ -15,10 +15,10 @@ import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.parquet.FileRanges;
+import io.tablelog.jobs.parquet.FileRules;
 import io.tablelog.jobs.parquet.ParquetField;
 import io.tablelog.jobs.parquet.ParquetFooter;
 import io.tablelog.jobs.parquet.ParquetTypes;
-import io.tablelog.jobs.parquet.ValueChecks;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that an existing Parquet file can be read as part of a table, and describes it. */
 public final class FileInspector {
-  private static final int SCAN_CONCURRENCY = 32;
+  private static final int SCAN_CONCURRENCY = 64;
 
   /** Runs the checks that read values, which block. Idle threads end. */
   private static final ThreadPoolExecutor SCAN_EXECUTOR =
@@ -52,17 +52,19 @@ public final class FileInspector {
 
   private final TableDefinition definition;
   private final ParquetFooter footer;
-  private boolean hasFieldIds = true;
+  private final boolean hasFieldIds;
 
   private FileInspector(TableDefinition definition, ParquetFooter footer) {
     this.definition = definition;
     this.footer = footer;
+    this.hasFieldIds =
+        footer.getRoot().children().stream().anyMatch(column -> column.getFieldId().isPresent());
   }
 
   /**
-   * Reads one file's footer, and the values about which that leaves a doubt, and describes the
-   * file. The future fails with {@link IllegalArgumentException} if reading the file would lose or
-   * change a value.
+   * Checks one file against {@link FileRules} and the table's definition, and describes it. The
+   * future fails with {@link IllegalArgumentException} if reading the file would lose or change a
+   * value.
    *
    * @param directory the absolute location being imported, without a trailing slash
    * @param key the file's path below {@code directory}
@@ -94,13 +96,9 @@ public final class FileInspector {
 
   private CompletableFuture<DataFile.Builder> checkFile(FileStores.StoredFile stored, String key) {
     DataFile.Builder builder = describeFile(key);
-    ValueChecks checks = ValueChecks.planForImport(footer);
-    return checks.isEmpty()
-        ? CompletableFuture.completedFuture(builder)
-        : CompletableFuture.runAsync(
-                () -> checks.runChecks(FileRanges.ofObject(stored.store(), stored.key())),
-                SCAN_EXECUTOR)
-            .thenApply(unused -> builder);
+    FileRanges file = FileRanges.ofObject(stored.store(), stored.key(), footer.getByteCount());
+    return CompletableFuture.runAsync(() -> FileRules.checkDataFile(footer, file), SCAN_EXECUTOR)
+        .thenApply(unused -> builder);
   }
 
   private DataFile.Builder describeFile(String key) {
@@ -147,6 +145,11 @@ public final class FileInspector {
           definition.getSchema().findField(fieldId).isPresent(),
           "the table has no column '%s'",
           name);
+      checkArgument(
+          hasFieldIds || definition.getImportedSpellings(fieldId).contains(name),
+          "Iceberg readers find column '%s' only if it is spelled as one of %s; give the table the file's spelling, or load the file with append",
+          name,
+          definition.getImportedSpellings(fieldId));
       checkArgument(presentIds.add(fieldId), "column '%s' occurs twice", name);
       checkField(member, definition.getSchema().getField(fieldId), parentId == Schema.ROOT_ID);
     }
@@ -168,7 +171,10 @@ public final class FileInspector {
         field.name(),
         stored.getFieldId().orElse(0),
         field.id());
-    hasFieldIds &= stored.getFieldId().isPresent();
+    checkArgument(
+        stored.getFieldId().isPresent() == hasFieldIds,
+        "only some fields have an id, so Iceberg readers would miss '%s'; load the file with append",
+        field.name());
     Type storedType = ParquetTypes.convertField(stored).type();
     Type type = field.type();
     checkArgument(
@@ -220,31 +226,26 @@ public final class FileInspector {
       ColumnStatistics statistics = stored.get();
       Value lower = statistics.lowerBound();
       checkArgument(
-          statistics.nullCount() == rowCount
-              || (statistics.nullCount() == 0
-                  && lower != null
-                  && lower.equals(statistics.upperBound())),
+          hasSingleValue(statistics, lower, rowCount),
           "the path lacks partition column '%s', and the statistics do not show a single value",
           field.name());
       return lower;
     }
     Value value = HivePaths.parseValue(field, pathText);
     checkArgument(
-        rowCount == 0 || stored.isEmpty() || isConsistent(stored.get(), value, rowCount),
-        "the values of column '%s' differ from the directory value '%s'",
+        rowCount == 0 || stored.isEmpty() || hasSingleValue(stored.get(), value, rowCount),
+        "the values of column '%s' differ from the directory value '%s', or have no statistics",
         field.name(),
         pathText);
     return value;
   }
 
-  private static boolean isConsistent(
+  private static boolean hasSingleValue(
       ColumnStatistics statistics, @Nullable Value value, long rowCount) {
-    if (value == null) {
-      return statistics.lowerBound() == null
-          && (statistics.nullCount() < 0 || statistics.nullCount() == rowCount);
-    }
-    return statistics.nullCount() <= 0
-        && (statistics.lowerBound() == null
-            || (value.equals(statistics.lowerBound()) && value.equals(statistics.upperBound())));
+    return value == null
+        ? statistics.nullCount() == rowCount
+        : statistics.nullCount() == 0
+            && value.equals(statistics.lowerBound())
+            && value.equals(statistics.upperBound());
   }
 }

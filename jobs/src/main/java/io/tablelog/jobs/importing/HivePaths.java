@@ -9,6 +9,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
+import io.tablelog.jobs.parquet.ValueRules;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.util.Collection;
@@ -54,8 +55,14 @@ final class HivePaths {
 
   /** Decodes %XX. Unlike in a form, a plus sign or another percent sign stands for itself. */
   private static String decodeText(String text) {
-    return URLDecoder.decode(
-        text.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25"), UTF_8);
+    String escaped = text.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25");
+    // The decoder replaces malformed UTF-8 with U+FFFD.
+    checkArgument(
+        !URLDecoder.decode(escaped.replaceAll("(?i)%EF%BF%BD|\uFFFD", "_"), UTF_8)
+            .contains("\uFFFD"),
+        "directory name '%s' does not encode valid UTF-8",
+        text);
+    return URLDecoder.decode(escaped, UTF_8);
   }
 
   static @Nullable Value parseValue(Field field, String text) {
@@ -64,7 +71,9 @@ final class HivePaths {
       return null;
     }
     try {
-      return Value.of(type, parseObject(type, text));
+      Value value = Value.of(type, parseObject(type, text));
+      ValueRules.checkValue(type, value);
+      return value;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "directory value '%s' does not fit column %s".formatted(text, field), e);

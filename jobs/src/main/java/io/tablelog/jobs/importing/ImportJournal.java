@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.parquet.FileRules;
 import io.tablelog.storage.ObjectInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +39,9 @@ final class ImportJournal implements AutoCloseable {
     this.path = path;
     this.definitionHash =
         hashText(
-            definition.toProto().toByteString().toString(StandardCharsets.ISO_8859_1) + directory);
+            definition.toProto().toByteString().toString(StandardCharsets.ISO_8859_1)
+                + directory
+                + FileRules.REVISION);
     try {
       Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
       writer = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);

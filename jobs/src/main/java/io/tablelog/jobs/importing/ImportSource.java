@@ -2,6 +2,7 @@ package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportSource(String directory, List<ObjectInfo> files) {
   private static final String FIRST_LOG_KEY = LogFile.getKey(1);
+  private static final String SUCCESS_MARKER = "_SUCCESS";
   private static final int LISTING_CONCURRENCY = 32;
 
   /**
@@ -63,6 +65,12 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
       List<ObjectInfo> files =
           objects.stream().filter(object -> HivePaths.isDataFile(object.key())).toList();
       checkArgument(!files.isEmpty(), "%s contains no data files", directory);
+      checkArgument(
+          !TableFormat.hasDeltaFileNames(Lists.transform(files, ObjectInfo::key))
+              || hasSuccessMarker(stores, directory, objects),
+          "Cannot import %s: its files are named like those of a Delta table, which may hold deleted or uncommitted rows; read the table with its own engine, and insert the rows. If every file is live, create an empty file %s in the directory",
+          directory,
+          SUCCESS_MARKER);
       return new ImportSource(directory, files);
     }
   }
@@ -74,18 +82,50 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
     Path path = location.startsWith("file:") ? Path.of(URI.create(location)) : Path.of(location);
     checkArgument(Files.isDirectory(path), "%s is not a directory", location);
     try {
-      return path.toRealPath().toString();
+      Path directory = path.toRealPath();
+      checkNoSymbolicLinks(directory);
+      return directory.toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void checkAncestors(FileStores stores, String directory) {
+  /** The target of a link may belong to a table whose cleanup deletes it, or be listed twice. */
+  private static void checkNoSymbolicLinks(Path directory) throws IOException {
+    try (Stream<Path> links =
+        Files.find(
+            directory, Integer.MAX_VALUE, (path, attributes) -> attributes.isSymbolicLink())) {
+      links.forEach(
+          link ->
+              checkArgument(
+                  !HivePaths.isDataFile(directory.relativize(link).toString()),
+                  "Cannot import %s: %s is a symbolic link, whose target its owner may delete; replace it with a copy or a hard link",
+                  directory,
+                  link));
+    }
+  }
+
+  private static boolean hasSuccessMarker(
+      FileStores stores, String directory, List<ObjectInfo> objects) {
+    return objects.stream().anyMatch(object -> ("/" + object.key()).endsWith("/" + SUCCESS_MARKER))
+        || listAncestors(directory).stream()
+            .map(ancestor -> stores.resolveLocation(ancestor + SUCCESS_MARKER))
+            .anyMatch(
+                marker ->
+                    Transfers.awaitResult(marker.store().headObject(marker.key())).isPresent());
+  }
+
+  /** Returns the locations above {@code directory}, each with a trailing slash. */
+  private static List<String> listAncestors(String directory) {
     int start = directory.startsWith("/") ? 0 : directory.indexOf("://") + 3;
-    for (int slash = directory.indexOf('/', start);
-        slash >= 0;
-        slash = directory.indexOf('/', slash + 1)) {
-      String ancestor = directory.substring(0, slash + 1);
+    return IntStream.range(start, directory.length())
+        .filter(index -> directory.charAt(index) == '/')
+        .mapToObj(index -> directory.substring(0, index + 1))
+        .toList();
+  }
+
+  private static void checkAncestors(FileStores stores, String directory) {
+    for (String ancestor : listAncestors(directory)) {
       FileStores.StoredFile log = stores.resolveLocation(ancestor + FIRST_LOG_KEY);
       checkArgument(
           Transfers.awaitResult(log.store().headObject(log.key())).isEmpty(),

@@ -3,27 +3,42 @@ package io.tablelog.jobs.importing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.jobs.parquet.WriterProfile;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Formats in which metadata, and not the listing, decides which files and rows are live. */
 enum TableFormat {
-  DELTA("a Delta table", "_delta_log/", "_delta_log/.*", ""),
-  HUDI("a Hudi table", ".hoodie/", "\\.hoodie/.*", "hoodie_min_record_key"),
+  DELTA(
+      "a Delta table",
+      "_delta_log/",
+      "(_delta_log/.*|_change_data/.*|deletion_vector_[-0-9a-f]{36}\\.bin)",
+      WriterProfile::isDeltaWriter),
+  HUDI(
+      "a Hudi table",
+      ".hoodie/",
+      "\\.hoodie/.*",
+      writer -> writer.hasProperty("hoodie_min_record_key")),
   ICEBERG(
       "an Iceberg table",
       "metadata/",
       "metadata/([^/]*\\.metadata\\.json(\\.gz)?|[^/]*-m[0-9]+\\.avro|snap-[^/]*\\.avro)",
-      "iceberg.schema"),
-  PAIMON("a Paimon table", "snapshot/snapshot-", "snapshot/snapshot-[0-9]+", ""),
-  SPARK_SINK(
-      "the output of a Spark streaming file sink", "_spark_metadata/", "_spark_metadata/.*", ""),
-  DATABRICKS(
-      "the output of Databricks' transactional writes", "", "_(started|committed)_[0-9]+", ""),
-  HIVE_ACID(
-      "a Hive transactional table", "", "(base|delta_[0-9]{7})_[0-9]{7}(_v?[0-9]+)*/[^/]+", ""),
-  DUCKLAKE("a DuckLake table", "", "ducklake-[-0-9a-f]{36}[^/]*\\.parquet", "");
+      writer -> writer.hasProperty("iceberg.schema")),
+  PYICEBERG(
+      "an Iceberg table that pyiceberg wrote",
+      "",
+      "([01]{8}-)?[0-9]{5}-[0-9]+-[-0-9a-f]{36}\\.parquet"),
+  PAIMON("a Paimon table", "snapshot/snapshot-", "snapshot/snapshot-[0-9]+"),
+  SPARK_SINK("the output of a Spark streaming file sink", "_spark_metadata/", "_spark_metadata/.*"),
+  DATABRICKS("the output of Databricks' transactional writes", "", "_(started|committed)_[0-9]+"),
+  HIVE_ACID("a Hive transactional table", "", "(base|delta_[0-9]{7})_[0-9]{7}(_v?[0-9]+)*/[^/]+"),
+  DUCKLAKE("a DuckLake table", "", "ducklake-[-0-9a-f]{36}[^/]*\\.parquet");
+
+  private static final Pattern SPARK_FILE_NAME =
+      Pattern.compile("(?:^|/)part-[0-9]{5,}-([-0-9a-f]{36})[-.]c[0-9]{3}[^/]*$");
 
   private final String description;
 
@@ -32,14 +47,23 @@ enum TableFormat {
 
   private final Pattern locationPattern;
 
-  /** A footer property that marks a data file wherever it lies, or "". */
-  private final String footerProperty;
+  /** Recognizes a data file by its footer, wherever it is stored. */
+  @SuppressWarnings("ImmutableEnumChecker") // The predicates have no state.
+  private final Predicate<WriterProfile> footerPredicate;
 
-  TableFormat(String description, String metadataPrefix, String keyRegex, String footerProperty) {
+  TableFormat(String description, String metadataPrefix, String keyRegex) {
+    this(description, metadataPrefix, keyRegex, writer -> false);
+  }
+
+  TableFormat(
+      String description,
+      String metadataPrefix,
+      String keyRegex,
+      Predicate<WriterProfile> footerPredicate) {
     this.description = description;
     this.metadataPrefix = metadataPrefix;
     this.locationPattern = Pattern.compile("/" + keyRegex + "$");
-    this.footerProperty = footerProperty;
+    this.footerPredicate = footerPredicate;
   }
 
   /** Returns the prefixes to list below each ancestor of an imported directory. */
@@ -63,11 +87,22 @@ enum TableFormat {
   /** Throws {@link IllegalArgumentException} if a data file's footer marks a format. */
   static void checkFooter(WriterProfile writer) {
     for (TableFormat format : values()) {
-      checkArgument(
-          format.footerProperty.isEmpty() || !writer.hasProperty(format.footerProperty),
-          "the file %s",
-          format.explainRefusal());
+      checkArgument(!format.footerPredicate.test(writer), "the file %s", format.explainRefusal());
     }
+  }
+
+  /**
+   * Returns whether {@code keys} are named as Delta names its files. Spark's own writer has the
+   * same pattern, but puts one UUID in all files of a job, where Delta draws one for each file.
+   */
+  static boolean hasDeltaFileNames(List<String> keys) {
+    List<String> uuids =
+        keys.stream()
+            .map(SPARK_FILE_NAME::matcher)
+            .filter(Matcher::find)
+            .map(match -> match.group(1))
+            .toList();
+    return uuids.size() > 1 && new HashSet<>(uuids).size() == uuids.size();
   }
 
   private String explainRefusal() {

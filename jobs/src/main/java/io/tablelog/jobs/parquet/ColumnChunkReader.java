@@ -10,15 +10,19 @@ import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.Dictionary;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.column.page.DataPage;
@@ -30,9 +34,12 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -43,39 +50,72 @@ import org.jspecify.annotations.Nullable;
  * Streams the values of one column chunk, a page at a time. parquet-java decodes the pages; its
  * file reader is not used, because that needs Hadoop.
  */
-final class ColumnChunkReader implements PageReader {
+final class ColumnChunkReader implements PageReader, Closeable {
   private final ColumnMetaData chunk;
+  private final ColumnDescriptor column;
   private final InputStream input;
-  private @Nullable PageHeader pendingHeader;
+  private @Nullable StoredPage pendingPage;
   private int pageIndex = -1;
 
-  private ColumnChunkReader(ColumnMetaData chunk, InputStream input) {
-    this.chunk = chunk;
-    this.input = input;
+  /** Opens a chunk for one pass over its values. */
+  ColumnChunkReader(FileRanges file, LeafColumn leaf, RowGroup rowGroup) throws IOException {
+    this.chunk = leaf.getChunkMetadata(rowGroup);
+    this.column = describeColumn(leaf);
+    this.input = file.openChunk(chunk);
+  }
+
+  /** Reads every page of {@code chunk}, without decoding it, if the first has a checksum. */
+  static void verifyChecksums(FileRanges file, ColumnMetaData chunk) throws IOException {
+    try (InputStream input = file.openChunk(chunk)) {
+      if (!Util.readPageHeader(input).isSetCrc()) {
+        return;
+      }
+    }
+    try (InputStream input = file.openChunk(chunk)) {
+      long valueCount = 0;
+      while (valueCount < chunk.getNum_values()) {
+        valueCount += StoredPage.readPage(input).getValueCount();
+      }
+    }
+  }
+
+  ColumnReader openValues() {
+    return new ColumnReaderImpl(column, this, new PrimitiveConverter() {}, null);
   }
 
   /**
    * Passes each non-null value of an integer or byte array column to {@code visitor}, in the
    * encoding of a statistic, with the index of its data page.
    */
-  static void visitValues(
-      FileRanges file, LeafColumn leaf, ColumnMetaData chunk, ObjIntConsumer<byte[]> visitor)
-      throws IOException {
-    long offset =
-        chunk.getDictionary_page_offset() > 0
-            ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
-            : chunk.getData_page_offset();
-    try (InputStream input = file.openRange(offset, chunk.getTotal_compressed_size())) {
-      ColumnChunkReader pages = new ColumnChunkReader(chunk, input);
-      ColumnReader values =
-          new ColumnReaderImpl(describeColumn(leaf), pages, new PrimitiveConverter() {}, null);
-      for (long index = 0; index < chunk.getNum_values(); index++) {
-        if (values.getCurrentDefinitionLevel() == leaf.maxDefinitionLevel()) {
-          visitor.accept(encodeValue(values, chunk.getType()), pages.pageIndex);
-        }
-        values.consume();
+  void visitValues(ObjIntConsumer<byte[]> visitor) {
+    ColumnReader values = openValues();
+    for (long index = 0; index < chunk.getNum_values(); index++) {
+      if (values.getCurrentDefinitionLevel() == column.getMaxDefinitionLevel()) {
+        visitor.accept(encodeValue(values), pageIndex);
       }
+      values.consume();
     }
+  }
+
+  /** Passes each value at least once, and reads only the dictionary if that holds all of them. */
+  void visitDistinctValues(Consumer<byte[]> visitor) throws IOException {
+    DictionaryPage page = hasCompleteBinaryDictionary() ? readDictionaryPage() : null;
+    if (page == null) {
+      visitValues((bytes, unused) -> visitor.accept(bytes));
+      return;
+    }
+    Dictionary dictionary = page.getEncoding().initDictionary(column, page);
+    for (int id = 0; id <= dictionary.getMaxId(); id++) {
+      visitor.accept(dictionary.decodeToBinary(id).getBytesUnsafe());
+    }
+  }
+
+  private boolean hasCompleteBinaryDictionary() {
+    return column.getPrimitiveType().getPrimitiveTypeName().javaType == Binary.class
+        && chunk.getEncoding_statsSize() > 1
+        && chunk.getEncoding_stats().stream()
+            .filter(pages -> pages.getPage_type() != PageType.DICTIONARY_PAGE)
+            .allMatch(pages -> convertEncoding(pages.getEncoding()).usesDictionary());
   }
 
   private static ColumnDescriptor describeColumn(LeafColumn leaf) {
@@ -92,8 +132,9 @@ final class ColumnChunkReader implements PageReader {
         leaf.maxDefinitionLevel());
   }
 
-  private static byte[] encodeValue(ColumnReader values, Type type) {
-    return switch (type) {
+  /** Returns the current integer or byte array, in the encoding of a statistic. */
+  static byte[] encodeValue(ColumnReader values) {
+    return switch (values.getDescriptor().getPrimitiveType().getPrimitiveTypeName()) {
       case INT32 -> ByteBuffer.allocate(4).order(LITTLE_ENDIAN).putInt(values.getInteger()).array();
       case INT64 -> ByteBuffer.allocate(8).order(LITTLE_ENDIAN).putLong(values.getLong()).array();
       default -> values.getBinary().getBytesUnsafe();
@@ -108,13 +149,14 @@ final class ColumnChunkReader implements PageReader {
   @Override
   public @Nullable DictionaryPage readDictionaryPage() {
     try {
-      PageHeader header = Util.readPageHeader(input);
+      StoredPage page = readStoredPage();
+      PageHeader header = page.header();
       if (!header.isSetDictionary_page_header()) {
-        pendingHeader = header;
+        pendingPage = page;
         return null;
       }
       return new DictionaryPage(
-          readCompressed(header, 0),
+          decompressPage(page, 0),
           header.getDictionary_page_header().getNum_values(),
           convertEncoding(header.getDictionary_page_header().getEncoding()));
     } catch (IOException e) {
@@ -125,20 +167,26 @@ final class ColumnChunkReader implements PageReader {
   @Override
   public DataPage readPage() {
     try {
-      PageHeader header = pendingHeader == null ? Util.readPageHeader(input) : pendingHeader;
-      pendingHeader = null;
+      StoredPage page = readStoredPage();
       pageIndex++;
-      return header.isSetData_page_header_v2() ? readPageV2(header) : readPageV1(header);
+      return page.header().isSetData_page_header_v2() ? readPageV2(page) : readPageV1(page);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private DataPage readPageV1(PageHeader header) throws IOException {
+  private StoredPage readStoredPage() throws IOException {
+    StoredPage page = pendingPage == null ? StoredPage.readPage(input) : pendingPage;
+    pendingPage = null;
+    return page;
+  }
+
+  private DataPage readPageV1(StoredPage page) throws IOException {
+    PageHeader header = page.header();
     checkArgument(header.isSetData_page_header(), "a page has type %s", header.getType());
     DataPageHeader data = header.getData_page_header();
     return new DataPageV1(
-        readCompressed(header, 0),
+        decompressPage(page, 0),
         data.getNum_values(),
         header.getUncompressed_page_size(),
         null,
@@ -147,21 +195,21 @@ final class ColumnChunkReader implements PageReader {
         convertEncoding(data.getEncoding()));
   }
 
-  private DataPage readPageV2(PageHeader header) throws IOException {
-    DataPageHeaderV2 data = header.getData_page_header_v2();
-    byte[] repetitionLevels = readBytes(data.getRepetition_levels_byte_length());
-    byte[] definitionLevels = readBytes(data.getDefinition_levels_byte_length());
-    int levelsLength = repetitionLevels.length + definitionLevels.length;
+  private DataPage readPageV2(StoredPage page) throws IOException {
+    DataPageHeaderV2 data = page.header().getData_page_header_v2();
+    byte[] body = page.body();
+    int repetitionLength = data.getRepetition_levels_byte_length();
+    int levelsLength = repetitionLength + data.getDefinition_levels_byte_length();
     return DataPageV2.uncompressed(
         data.getNum_rows(),
         data.getNum_nulls(),
         data.getNum_values(),
-        BytesInput.from(repetitionLevels),
-        BytesInput.from(definitionLevels),
+        BytesInput.from(body, 0, repetitionLength),
+        BytesInput.from(body, repetitionLength, data.getDefinition_levels_byte_length()),
         convertEncoding(data.getEncoding()),
         data.isIs_compressed()
-            ? readCompressed(header, levelsLength)
-            : BytesInput.from(readBytes(header.getCompressed_page_size() - levelsLength)),
+            ? decompressPage(page, levelsLength)
+            : BytesInput.from(body, levelsLength, body.length - levelsLength),
         null);
   }
 
@@ -169,16 +217,10 @@ final class ColumnChunkReader implements PageReader {
     return Encoding.valueOf(encoding.name());
   }
 
-  private byte[] readBytes(int length) throws IOException {
-    byte[] bytes = input.readNBytes(length);
-    checkArgument(bytes.length == length, "a page is truncated");
-    return bytes;
-  }
-
-  /** Reads and decompresses the rest of a page, of which {@code consumedLength} bytes are read. */
-  private BytesInput readCompressed(PageHeader header, int consumedLength) throws IOException {
-    byte[] bytes = readBytes(header.getCompressed_page_size() - consumedLength);
-    int length = header.getUncompressed_page_size() - consumedLength;
+  /** Decompresses the body of {@code page} from {@code offset} on. */
+  private BytesInput decompressPage(StoredPage page, int offset) throws IOException {
+    byte[] bytes = Arrays.copyOfRange(page.body(), offset, page.body().length);
+    int length = page.header().getUncompressed_page_size() - offset;
     if (length == 0) {
       return BytesInput.empty();
     }
@@ -212,5 +254,10 @@ final class ColumnChunkReader implements PageReader {
       ByteStreams.readFully(stream, output);
       return output;
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
   }
 }

@@ -1,6 +1,8 @@
 package io.tablelog.jobs.parquet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
+import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import io.tablelog.jobs.Transfers;
 import io.tablelog.storage.ObjectStore;
@@ -9,21 +11,37 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.apache.parquet.format.ColumnMetaData;
 
 /** Blocking, sequential reads of parts of one file. */
 @FunctionalInterface
 public interface FileRanges {
   InputStream openRange(long offset, long length) throws IOException;
 
+  /** Opens the pages of {@code chunk}. */
+  default InputStream openChunk(ColumnMetaData chunk) throws IOException {
+    long offset =
+        chunk.getDictionary_page_offset() > 0
+            ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
+            : chunk.getData_page_offset();
+    return openRange(offset, chunk.getTotal_compressed_size());
+  }
+
   static FileRanges ofFile(Path path) {
     return (offset, length) ->
         MoreFiles.asByteSource(path).slice(offset, length).openBufferedStream();
   }
 
-  /** Returns ranges that download at most 4 MiB at a time. */
-  static FileRanges ofObject(ObjectStore store, String key) {
-    int requestLength = 4 << 20;
+  /** Returns ranges that download at most 2 MiB at a time, and a smaller object only once. */
+  static FileRanges ofObject(ObjectStore store, String key, long byteCount) {
+    int requestLength = 2 << 20;
+    if (byteCount <= requestLength) {
+      Supplier<byte[]> bytes =
+          Suppliers.memoize(() -> Transfers.awaitResult(store.getRange(key, 0, (int) byteCount)));
+      return (offset, length) -> ByteSource.wrap(bytes.get()).slice(offset, length).openStream();
+    }
     return (offset, length) ->
         new SequenceInputStream(
             Iterators.asEnumeration(
@@ -36,6 +54,10 @@ public interface FileRanges {
                                 store.getRange(
                                     key,
                                     offset + start,
-                                    (int) Math.min(requestLength, length - start)))))));
+                                    (int) Math.min(requestLength, length - start))))))) {
+          // The inherited method would download the remaining parts in order to close them.
+          @Override
+          public void close() {}
+        };
   }
 }

@@ -1,6 +1,5 @@
 package io.tablelog.jobs.parquet;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.core.file.ColumnStatistics.UNKNOWN_COUNT;
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +13,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -71,21 +69,24 @@ final class FooterStatistics {
         .map(this::getChunkStatistics)
         .anyMatch(
             statistics ->
-                statistics.isSetMin_value()
-                    ? hasUnreliableDecimalOrder()
-                    : statistics.isSetMin() && !hasSignedOrder());
+                hasWrongOrder(statistics) || mayMisstateFloatingPointExtremes(statistics));
   }
 
-  ColumnChunk getChunk(RowGroup rowGroup) {
-    checkArgument(
-        column.leafIndex() < rowGroup.getColumnsSize(),
-        "a row group lacks column '%s'",
-        column.getName());
-    return rowGroup.getColumns().get(column.leafIndex());
+  private boolean hasWrongOrder(Statistics statistics) {
+    return statistics.isSetMin_value()
+        ? hasUnreliableDecimalOrder()
+        : statistics.isSetMin() && !hasSignedOrder();
+  }
+
+  /** Bounds exclude NaN, and a bound of zero has either sign, whichever the values have. */
+  private boolean mayMisstateFloatingPointExtremes(Statistics statistics) {
+    return type != null
+        && type.isFloatingPoint()
+        && (getNanCount(statistics) != 0 || decodeBounds(statistics).contains(Value.ofDouble(0)));
   }
 
   Statistics getChunkStatistics(RowGroup rowGroup) {
-    ColumnMetaData chunk = getChunk(rowGroup).getMeta_data();
+    ColumnMetaData chunk = column.getChunk(rowGroup).getMeta_data();
     return chunk != null && chunk.isSetStatistics() ? chunk.getStatistics() : new Statistics();
   }
 

@@ -1,8 +1,14 @@
 package io.tablelog.jobs.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
@@ -11,34 +17,61 @@ import org.apache.parquet.format.Type;
  *
  * @param columnName the name of the top-level column that contains it
  * @param columnIndex the index of that column
+ * @param enclosingKeys the map keys that are, or contain, this scalar
  */
 record LeafColumn(
     ParquetField field,
     String columnName,
     int columnIndex,
     int maxRepetitionLevel,
-    int maxDefinitionLevel) {
+    int maxDefinitionLevel,
+    List<MapKey> enclosingKeys) {
+  /** The key of a map, with the levels of the map's repeated group. */
+  record MapKey(ParquetField field, int entryRepetitionLevel, int entryDefinitionLevel) {}
+
   /** Lists the scalars of a footer's schema, in the order of their column chunks. */
   static List<LeafColumn> listLeaves(List<SchemaElement> elements) {
     List<LeafColumn> leaves = new ArrayList<>();
-    List<ParquetField> columns = ParquetField.parseGroups(elements).children();
-    for (int index = 0; index < columns.size(); index++) {
-      ParquetField column = columns.get(index);
-      new LeafColumn(column, column.getName(), index, 0, 0).collectLeaves(column, leaves);
+    ParquetField root = ParquetField.parseGroups(elements);
+    for (int index = 0; index < root.children().size(); index++) {
+      ParquetField column = root.children().get(index);
+      new LeafColumn(root, column.getName(), index, 0, 0, List.of())
+          .createChild(column, false)
+          .collectLeaves(false, leaves);
     }
     return leaves;
   }
 
-  private void collectLeaves(ParquetField child, List<LeafColumn> leaves) {
-    FieldRepetitionType repetition = child.element().getRepetition_type();
-    int repetitionLevel = maxRepetitionLevel + (repetition == FieldRepetitionType.REPEATED ? 1 : 0);
-    int definitionLevel = maxDefinitionLevel + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1);
-    LeafColumn node =
-        new LeafColumn(child, columnName, columnIndex, repetitionLevel, definitionLevel);
-    if (child.shape() == ParquetField.Shape.SCALAR) {
-      leaves.add(node);
+  private void collectLeaves(boolean isMapEntry, List<LeafColumn> leaves) {
+    if (field.shape() == ParquetField.Shape.SCALAR) {
+      leaves.add(this);
     }
-    child.children().forEach(grandchild -> node.collectLeaves(grandchild, leaves));
+    for (int index = 0; index < field.children().size(); index++) {
+      createChild(field.children().get(index), isMapEntry && index == 0)
+          .collectLeaves(!isMapEntry && field.hasMapAnnotation(), leaves);
+    }
+  }
+
+  private LeafColumn createChild(ParquetField child, boolean isMapKey) {
+    ImmutableList.Builder<MapKey> keys = ImmutableList.<MapKey>builder().addAll(enclosingKeys);
+    if (isMapKey) {
+      keys.add(new MapKey(child, maxRepetitionLevel, maxDefinitionLevel));
+    }
+    FieldRepetitionType repetition = child.element().getRepetition_type();
+    return new LeafColumn(
+        child,
+        columnName,
+        columnIndex,
+        maxRepetitionLevel + (repetition == FieldRepetitionType.REPEATED ? 1 : 0),
+        maxDefinitionLevel + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
+        keys.build());
+  }
+
+  ColumnMetaData getChunkMetadata(RowGroup rowGroup) {
+    ColumnChunk chunk = field.getChunk(rowGroup);
+    checkArgument(
+        chunk.isSetMeta_data(), "a column chunk is encrypted, or has no metadata in the footer");
+    return chunk.getMeta_data();
   }
 
   boolean isInt96() {

@@ -66,7 +66,7 @@ final class LocalDataFile<T> {
   /** Completes the local file, and describes it as the table's file at {@code path}. */
   DataFile finishFile(TableDefinition definition, String path) throws IOException {
     writer.close();
-    return ParquetFooter.readFile(file)
+    return FileRules.checkWrittenFile(file)
         .describeFile(definition)
         .setPath(path)
         .setPartition(partition)

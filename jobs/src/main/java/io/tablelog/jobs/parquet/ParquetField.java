@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
 /**
@@ -120,15 +122,26 @@ public record ParquetField(
       return field.withShape(
           Shape.LIST, List.of(resolveValue(twoLevel ? repeated : repeated.children.get(0))));
     }
-    if (converted == ConvertedType.MAP
-        || converted == ConvertedType.MAP_KEY_VALUE
-        || (logical != null && logical.isSetMAP())) {
+    if (field.hasMapAnnotation()) {
       return field.withShape(Shape.MAP, resolveStruct(repeated).children);
     }
     return resolveStruct(field);
   }
 
-  private boolean isRepeated() {
+  /** Returns the column chunk of this scalar. */
+  ColumnChunk getChunk(RowGroup rowGroup) {
+    checkArgument(
+        leafIndex < rowGroup.getColumnsSize(), "a row group lacks column '%s'", getName());
+    return rowGroup.getColumns().get(leafIndex);
+  }
+
+  boolean hasMapAnnotation() {
+    return element.getConverted_type() == ConvertedType.MAP
+        || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE
+        || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());
+  }
+
+  boolean isRepeated() {
     return element.getRepetition_type() == FieldRepetitionType.REPEATED;
   }
 

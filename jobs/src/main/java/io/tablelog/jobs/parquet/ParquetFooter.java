@@ -113,6 +113,10 @@ public final class ParquetFooter {
     return root;
   }
 
+  public long getByteCount() {
+    return byteCount;
+  }
+
   public long getRowCount() {
     return metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
   }
@@ -126,8 +130,8 @@ public final class ParquetFooter {
   }
 
   /**
-   * Returns the indexes of the top-level columns whose bounds may be in a wrong order. Old writers
-   * compared strings and decimals as signed bytes.
+   * Returns the indexes of the top-level columns whose bounds may not be their extreme values. Old
+   * writers compared strings and decimals as signed bytes, and floating-point bounds omit NaN.
    */
   public Set<Integer> findColumnsWithMisleadingBounds() {
     return LeafColumn.listLeaves(metadata.getSchema()).stream()

@@ -2,6 +2,7 @@ package io.tablelog.jobs.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Range;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
@@ -9,6 +10,7 @@ import io.tablelog.core.schema.MapType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
 import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.ConvertedType;
@@ -67,6 +69,20 @@ public final class ParquetTypes {
   /** Returns the factor that converts an INT64 timestamp to microseconds. */
   static long getMicrosPerUnit(SchemaElement element) {
     return findConvertedType(element) == ConvertedType.TIMESTAMP_MILLIS ? 1000 : 1;
+  }
+
+  /** Returns the range of an integer of 8 or 16 bits. Only some engines truncate other values. */
+  static Optional<Range<Value>> findIntegerRange(SchemaElement element) {
+    return Optional.ofNullable(findConvertedType(element))
+        .map(
+            converted ->
+                switch (converted) {
+                  case INT_8 -> ValueRules.createRange(Byte.MIN_VALUE, Byte.MAX_VALUE);
+                  case INT_16 -> ValueRules.createRange(Short.MIN_VALUE, Short.MAX_VALUE);
+                  case UINT_8 -> ValueRules.createRange(0, 0xFF);
+                  case UINT_16 -> ValueRules.createRange(0, 0xFFFF);
+                  default -> null;
+                });
   }
 
   static boolean isUnsigned(SchemaElement element) {

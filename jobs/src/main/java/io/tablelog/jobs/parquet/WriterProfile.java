@@ -13,6 +13,10 @@ public final class WriterProfile {
   private static final Pattern LEGACY_SPARK = Pattern.compile("[12]\\.");
   private static final Pattern LEGACY_INT96_SPARK = Pattern.compile("[12]\\.|3\\.0\\.");
 
+  private static final Pattern DELTA_COLUMN =
+      Pattern.compile("\"delta\\.columnMapping\\.|col-[-0-9a-f]{36}\"");
+  private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+
   private final String createdBy;
   private final String rootName;
   private final Map<String, String> properties = new HashMap<>();
@@ -32,6 +36,12 @@ public final class WriterProfile {
     return properties.containsKey(key);
   }
 
+  /** Returns whether delta-rs, or Delta with column mapping or row tracking, wrote the file. */
+  public boolean isDeltaWriter() {
+    return createdBy.startsWith("delta-rs")
+        || DELTA_COLUMN.matcher(properties.getOrDefault(SPARK_SCHEMA, "")).find();
+  }
+
   /** Returns whether the writer may have named the directory of a null string {@code NULL}. */
   public boolean mayWriteNullAsText() {
     return OLD_DUCKDB.matcher(createdBy).lookingAt();
@@ -43,6 +53,11 @@ public final class WriterProfile {
    */
   boolean comparesDecimalsNumerically() {
     return NUMERIC_DECIMAL_WRITERS.matcher(createdBy).lookingAt();
+  }
+
+  /** Returns whether the writer cannot produce a string that is not valid UTF-8. */
+  boolean validatesStrings() {
+    return createdBy.startsWith("DuckDB");
   }
 
   /** Returns whether old values of {@code leaf} may be in the Julian calendar. */
@@ -65,7 +80,6 @@ public final class WriterProfile {
   /** Returns the version of Spark, or "" for another writer. Early ones record only a schema. */
   private String getSparkVersion() {
     return properties.getOrDefault(
-        "org.apache.spark.version",
-        hasProperty("org.apache.spark.sql.parquet.row.metadata") ? "2.0.0" : "");
+        "org.apache.spark.version", hasProperty(SPARK_SCHEMA) ? "2.0.0" : "");
   }
 }

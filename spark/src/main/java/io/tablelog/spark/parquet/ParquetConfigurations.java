@@ -23,6 +23,7 @@ final class ParquetConfigurations {
     configuration.setBoolean(SQLConf.PARQUET_ANNOTATE_VARIANT_LOGICAL_TYPE().key(), false);
     configuration.set(SQLConf.PARQUET_OUTPUT_TIMESTAMP_TYPE().key(), "TIMESTAMP_MICROS");
     configuration.setBoolean(ParquetInputFormat.HADOOP_VECTORED_IO_ENABLED, true);
+    configuration.setBoolean(ParquetInputFormat.PAGE_VERIFY_CHECKSUM_ENABLED, true);
     return configuration;
   }
 }

@@ -74,7 +74,8 @@ final class RowSelection implements Closeable {
                 rows,
                 ColumnIndexFilter.calculateRowRanges(
                     filter,
-                    file.getColumnIndexStore(index),
+                    new ValidatedPageIndexes(
+                        file.getColumnIndexStore(index), groups.get(index).getRowCount()),
                     paths,
                     groups.get(index).getRowCount()));
       }

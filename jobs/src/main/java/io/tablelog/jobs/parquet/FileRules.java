@@ -1,0 +1,143 @@
+package io.tablelog.jobs.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.github.luben.zstd.ZstdException;
+import io.airlift.compress.MalformedInputException;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.PrimitiveType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import org.apache.parquet.ParquetRuntimeException;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+
+/**
+ * The rules under which every engine reads the same rows from a Parquet file. All writers and
+ * import apply them before a commit. Each method blocks, and throws {@link
+ * IllegalArgumentException} with the column and the cause.
+ */
+public final class FileRules {
+  /** Grows when a rule is added, which invalidates the saved results of unfinished imports. */
+  public static final int REVISION = 2;
+
+  private static final Set<CompressionCodec> CODECS =
+      EnumSet.of(
+          CompressionCodec.UNCOMPRESSED,
+          CompressionCodec.SNAPPY,
+          CompressionCodec.GZIP,
+          CompressionCodec.ZSTD,
+          CompressionCodec.LZ4_RAW);
+  private static final Set<Encoding> ENCODINGS =
+      EnumSet.of(
+          Encoding.PLAIN,
+          Encoding.PLAIN_DICTIONARY,
+          Encoding.RLE_DICTIONARY,
+          Encoding.RLE,
+          Encoding.BIT_PACKED,
+          Encoding.DELTA_BINARY_PACKED,
+          Encoding.DELTA_LENGTH_BYTE_ARRAY,
+          Encoding.DELTA_BYTE_ARRAY);
+
+  @FunctionalInterface
+  private interface ChunkRule {
+    void checkChunk(LeafColumn leaf, RowGroup rowGroup) throws IOException;
+  }
+
+  private FileRules() {}
+
+  /** Checks a file that a writer has just finished, and returns its footer. */
+  public static ParquetFooter checkWrittenFile(Path path) {
+    ParquetFooter footer = ParquetFooter.readFile(path);
+    try {
+      checkDataFile(footer, FileRanges.ofFile(path));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("Cannot write " + e.getMessage(), e);
+    }
+    return footer;
+  }
+
+  /** Checks a file that becomes part of a table as it is. */
+  public static void checkDataFile(ParquetFooter footer, FileRanges file) {
+    FileMetaData metadata = footer.getMetadata();
+    checkArgument(!metadata.isSetEncryption_algorithm(), "the file is encrypted");
+    checkArgument(
+        metadata.getNum_rows() == footer.getRowCount(),
+        "the footer declares %s rows, but the row groups have %s",
+        metadata.getNum_rows(),
+        footer.getRowCount());
+    applyRule(footer, (leaf, rowGroup) -> checkEncoding(leaf, leaf.getChunkMetadata(rowGroup)));
+    applyRule(
+        footer, (leaf, rowGroup) -> new ChunkValidator(footer, file, leaf, rowGroup).checkValues());
+    applyRule(footer, new MapKeyValidator(footer, file)::checkKeys);
+  }
+
+  /** Checks a file whose rows are copied, by a reader that keeps nanoseconds and ignores bounds. */
+  public static void checkInputFile(ParquetFooter footer, FileRanges file) {
+    verifyChecksums(footer, file);
+    applyRule(
+        footer,
+        (leaf, rowGroup) -> new ChunkValidator(footer, file, leaf, rowGroup).checkCalendar());
+  }
+
+  /** Verifies the page checksums, if the file has any, for a reader that ignores them. */
+  public static void verifyChecksums(ParquetFooter footer, FileRanges file) {
+    applyRule(
+        footer,
+        (leaf, rowGroup) ->
+            ColumnChunkReader.verifyChecksums(file, leaf.getChunkMetadata(rowGroup)));
+  }
+
+  private static void applyRule(ParquetFooter footer, ChunkRule rule) {
+    for (LeafColumn leaf : LeafColumn.listLeaves(footer.getMetadata().getSchema())) {
+      try {
+        for (RowGroup rowGroup : footer.getMetadata().getRow_groups()) {
+          if (rowGroup.getNum_rows() > 0) {
+            rule.checkChunk(leaf, rowGroup);
+          }
+        }
+      } catch (IOException
+          | UncheckedIOException
+          | IllegalArgumentException
+          | MalformedInputException
+          | ParquetRuntimeException
+          | ZstdException e) {
+        throw new IllegalArgumentException(
+            "column '%s': %s".formatted(leaf.columnName(), e.getMessage()), e);
+      }
+    }
+  }
+
+  private static void checkEncoding(LeafColumn leaf, ColumnMetaData chunk) {
+    checkPortable(CODECS.contains(chunk.getCodec()), "the codec " + chunk.getCodec());
+    for (Encoding encoding : chunk.getEncodings()) {
+      checkPortable(ENCODINGS.contains(encoding), "the encoding " + encoding);
+    }
+    SchemaElement element = leaf.field().element();
+    var type = ParquetTypes.convertField(leaf.field()).type();
+    int length = element.getType_length();
+    switch (element.getType()) {
+      case BYTE_ARRAY ->
+          checkPortable(!(type instanceof DecimalType), "decimals in variable-length byte arrays");
+      // Spark extends the sign of a decimal of up to 18 digits wrongly from 9 to 15 bytes.
+      case FIXED_LEN_BYTE_ARRAY ->
+          checkPortable(
+              type instanceof DecimalType decimal
+                  ? length == 16 || length <= (decimal.precision() <= 18 ? 8 : 16)
+                  : type == PrimitiveType.BINARY,
+              "%s in arrays of %s bytes".formatted(type, length));
+      default -> {}
+    }
+  }
+
+  private static void checkPortable(boolean portable, String feature) {
+    checkArgument(portable, "not every engine reads %s; load the file with append", feature);
+  }
+}

@@ -1,0 +1,61 @@
+package io.tablelog.jobs.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.Range;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
+import java.math.BigInteger;
+import java.util.HexFormat;
+
+/** The scalars that a table may hold: those of each type that every engine reads alike. */
+public final class ValueRules {
+  /** DuckDB reads the next value at each end as infinity. */
+  private static final Range<Value> DATES =
+      createRange(-Integer.MAX_VALUE + 1, Integer.MAX_VALUE - 1);
+
+  /** Starts with the first whole day that 64 bits of microseconds can hold. */
+  private static final Range<Value> TIMESTAMPS =
+      createRange(-9_223_372_022_400_000_000L, Long.MAX_VALUE - 1);
+
+  private ValueRules() {}
+
+  /** Throws {@link IllegalArgumentException} unless a column of {@code type} may hold the value. */
+  public static void checkValue(Type type, Value value) {
+    if (type == PrimitiveType.STRING) {
+      checkString(value.toBytes());
+    }
+    checkRange(getRange(type), type, value);
+  }
+
+  static void checkString(byte[] bytes) {
+    if (!Utf8.isWellFormed(bytes)) {
+      throw new IllegalArgumentException(
+          "a string that starts with the bytes 0x%s is not valid UTF-8; repair it, or use a binary column"
+              .formatted(HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, 32))));
+    }
+  }
+
+  static void checkRange(Range<Value> range, Type type, Value value) {
+    checkArgument(range.contains(value), "a value is infinite, or outside the range of %s", type);
+  }
+
+  /** Returns the values of {@code type}, or all values if Parquet can encode no others. */
+  static Range<Value> getRange(Type type) {
+    if (type instanceof DecimalType decimal) {
+      BigInteger limit = BigInteger.TEN.pow(decimal.precision());
+      return Range.open(Value.ofBigInteger(limit.negate()), Value.ofBigInteger(limit));
+    }
+    if (type == PrimitiveType.TIMESTAMP || type == PrimitiveType.TIMESTAMP_NTZ) {
+      return TIMESTAMPS;
+    }
+    return type == PrimitiveType.DATE ? DATES : Range.all();
+  }
+
+  static Range<Value> createRange(long minimum, long maximum) {
+    return Range.closed(Value.ofLong(minimum), Value.ofLong(maximum));
+  }
+}
