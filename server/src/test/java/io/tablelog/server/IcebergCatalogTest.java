@@ -12,6 +12,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Value;
 import java.io.IOException;
@@ -27,8 +28,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
@@ -44,6 +50,9 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.apache.iceberg.util.ThreadPools;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,7 +146,10 @@ final class IcebergCatalogTest extends ServerFixture {
     appendFiles("a", 300);
     Expression filter = Expressions.in("id", LongStream.range(0, 10_000).boxed().toList());
     String firstPage =
-        postJson("/plan", "{\"filter\": %s}".formatted(ExpressionParser.toJson(filter))).body();
+        postJson(
+                "/plan",
+                "{\"snapshot-id\": 2, \"filter\": %s}".formatted(ExpressionParser.toJson(filter)))
+            .body();
     org.apache.iceberg.Table loaded = openReader(server, "server").loadTable(IDENTIFIER);
 
     assertThat(firstPage.length()).isLessThan(5 << 20);
@@ -150,7 +162,15 @@ final class IcebergCatalogTest extends ServerFixture {
         "/plan ",
         "/plan {",
         "/plan []",
-        "/plan {\"filter\": 7}",
+        "/plan {}",
+        "/plan {\"snapshot-id\": 1, \"filter\": 7}",
+        "/plan {\"snapshot-id\": 1, \"filter\": {\"type\": \"is-null\", \"term\": \"absent\"}}",
+        "/plan {\"snapshot-id\": 1, \"select\": [\"absent\"]}",
+        "/plan {\"snapshot-id\": 1, \"stats-fields\": [\"ID\"]}",
+        "/plan {\"snapshot-id\": 1, \"case-sensitive\": \"no\"}",
+        "/plan {\"snapshot-id\": 1, \"end-snapshot-id\": 1}",
+        "/plan {\"snapshot-id\": 1, \"branch\": \"audit\"}",
+        "/plan?branch=audit {\"snapshot-id\": 1}",
         "/plan {\"snapshot-id\": \"x\"}",
         "/plan {\"start-snapshot-id\": 1}",
         "/tasks {}",
@@ -211,6 +231,113 @@ final class IcebergCatalogTest extends ServerFixture {
     assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
   }
 
+  @Test
+  void returnsOnlyTheRequestedStatistics() {
+    appendFiles("a", 1);
+    String request = "{\"snapshot-id\": 2, \"stats-fields\": [%s]}";
+
+    assertThat(postJson("/plan", request.formatted("\"id\"")).body()).contains("lower-bounds");
+    for (String fields : List.of("", "\"tag\"")) {
+      assertThat(postJson("/plan", request.formatted(fields)).body())
+          .contains("data-file")
+          .doesNotContain("\"keys\":[1]");
+    }
+  }
+
+  @Test
+  void plansByTheSnapshotSchemaOnlyOnRequest() {
+    appendFiles("a", 1);
+    table.alterTable(
+        SchemaChange.renameColumn("id", "key"), SchemaChange.addColumn("id", PrimitiveType.INT));
+    String request =
+        """
+        {"snapshot-id": 2, "use-snapshot-schema": %s, "filter": {"type": "not-null", "term": "id"}}
+        """;
+
+    assertThat(postJson("/plan", request.formatted(true)).body()).contains("data-file");
+    assertThat(postJson("/plan", request.formatted(false)).body()).contains("renamed or dropped");
+  }
+
+  @Test
+  void refusesAPlanThatCouldMixTwoVersions() {
+    appendFiles("a", 1);
+    org.apache.iceberg.Table loaded = openReader(server, "server").loadTable(IDENTIFIER);
+    catalog.dropTable(TABLE);
+    table = catalog.createTable(TABLE, DEFINITION);
+    appendFiles("b", 1);
+
+    assertThatThrownBy(() -> loaded.newScan().planFiles()).hasMessageContaining("snapshot-id");
+    assertThatThrownBy(() -> planLocations(loaded.newScan())).hasMessageContaining("was replaced");
+    assertThat(getResource("/config").body())
+        .contains("\"overrides\":{\"rest-scan-planning-enabled\":\"false\"}");
+  }
+
+  @Test
+  void refusesAnotherWarehouseOrNamespace() {
+    assertThat(getResource("/config?warehouse=").statusCode()).isEqualTo(200);
+    assertThat(getResource("/config?warehouse=" + store.getLocation("")).statusCode())
+        .isEqualTo(200);
+    assertThat(getResource("/config?warehouse=other").statusCode()).isEqualTo(400);
+    assertThat(getResource("/namespaces?parent=other").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void presentsNoOldRowAsAnAppend() {
+    appendFiles("a", 1);
+    appendFiles("b", 1);
+    org.apache.iceberg.Table loaded = openReader(server, "client").loadTable(IDENTIFIER);
+
+    assertThat(loaded.currentSnapshot().operation()).isEqualTo(DataOperations.OVERWRITE);
+    assertThatThrownBy(() -> loaded.newIncrementalAppendScan().fromSnapshotExclusive(2).planFiles())
+        .hasMessageContaining("not a parent ancestor");
+    assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(loaded, 1))
+        .hasMessageContaining("Cannot find snapshot");
+  }
+
+  @Test
+  void exportsWithoutTheGlobalThreadPool() {
+    appendFiles("a", 1);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    for (int index = 0; index < ThreadPools.WORKER_THREAD_POOL_SIZE; index++) {
+      ThreadPools.getWorkerPool().execute(release::join);
+    }
+    try {
+      assertThat(getResource("/namespaces/default/tables/" + TABLE).statusCode()).isEqualTo(200);
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
+  void cleanupKeepsAStandaloneExport() {
+    appendFiles("a", 2);
+    List<String> expectedLocations = listLocations();
+    assertThat(postJson("/export", "").body()).contains("retention=36500d");
+    table.alterTable(SchemaChange.setProperty("retention", "36500d"));
+    TableMetadata metadata =
+        LoadTableResponseParser.fromJson(postJson("/export", "").body()).tableMetadata();
+    replacePartition("a");
+    table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
+
+    assertThat(table.runCleanup(CleanupOptions.DEFAULT.withFullSweep(true)).oldestRetainedVersion())
+        .isLessThanOrEqualTo(1);
+    assertThat(metadata.properties()).doesNotContainKey(TableProperties.WRITE_DATA_LOCATION);
+    assertThat(
+            planLocations(
+                new BaseTable(
+                        new StaticTableOperations(
+                            metadata.metadataFileLocation(), new StoreReader()),
+                        TABLE)
+                    .newScan()))
+        .isEqualTo(expectedLocations);
+  }
+
+  private HttpResponse<String> getResource(String path) {
+    return sendRequest(
+        HttpClient.newHttpClient(),
+        HttpRequest.newBuilder(server.getHttpUri().resolve("/iceberg/v1" + path)));
+  }
+
   private HttpResponse<String> postJson(String action, String body) {
     return sendRequest(
         HttpClient.newHttpClient(),
@@ -263,7 +390,8 @@ final class IcebergCatalogTest extends ServerFixture {
 
   private static List<String> planLocations(TableScan scan) {
     List<String> locations = new ArrayList<>();
-    try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
+    try (CloseableIterable<FileScanTask> tasks =
+        scan.useSnapshot(scan.snapshot().snapshotId()).planFiles()) {
       tasks.forEach(task -> locations.add(task.file().location()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

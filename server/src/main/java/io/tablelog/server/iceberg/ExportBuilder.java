@@ -1,7 +1,6 @@
 package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -26,15 +25,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
-import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one export, from the file index or from an earlier export and the log. Blocks. */
 final class ExportBuilder {
@@ -52,30 +53,68 @@ final class ExportBuilder {
 
   private static final int ALWAYS_REPLAYED_COMMIT_COUNT = 2_000;
 
+  /** A write fails on this scheme before it uploads rows that no cleanup would delete. */
+  private static final String UNWRITABLE_LOCATION = "read-only-catalog://tablelog/data";
+
   private final TableEngine engine;
   private final ReadResponse version;
   private final IcebergLayout layout;
-  private final ExportLease lease;
+  private final boolean standalone;
   private final ExportFiles files;
   private final Executor encoders;
   private final List<Manifest> fullManifests = new ArrayList<>();
   private final Queue<CompletableFuture<Manifest>> pendingManifests = new ArrayDeque<>();
 
-  /** {@code version} must include its definition, and the lease must pin it. */
-  ExportBuilder(TableEngine engine, ReadResponse version, ExportLease lease, Executor encoders) {
+  private ExportBuilder(
+      TableEngine engine,
+      ReadResponse version,
+      UnaryOperator<String> createKey,
+      boolean standalone,
+      Executor encoders) {
     this.engine = engine;
     this.version = version;
     this.layout =
         new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
-    this.lease = lease;
-    this.files =
-        new ExportFiles(
-            engine.getStore(), new Upload(lease.getId(), 1), engine.getParts().getScheduler());
+    this.standalone = standalone;
+    this.files = new ExportFiles(engine.getStore(), createKey, engine.getParts().getScheduler());
     this.encoders = encoders;
   }
 
-  /** Writes one manifest for each page of the sorted index, so each covers a partition range. */
-  Export exportAll() {
+  /**
+   * Exports {@code version}, which must include its definition and which {@code lease} must pin.
+   * The objects form an upload that no commit consumes, so cleanup deletes them with the lease.
+   *
+   * @param previous an earlier export under the same lease, or null for a full export
+   */
+  static Export exportVersion(
+      TableEngine engine,
+      ReadResponse version,
+      ExportLease lease,
+      @Nullable Export previous,
+      Executor encoders) {
+    ExportBuilder builder =
+        new ExportBuilder(
+            engine, version, new Upload(lease.getId(), 1)::createMetadataKey, false, encoders);
+    List<DataFile> recentFiles =
+        previous == null ? builder.exportAll() : builder.exportChanges(previous);
+    byte[] response = builder.finishExport(recentFiles);
+    return new Export(
+        version, builder.layout, lease, List.copyOf(builder.fullManifests), recentFiles, response);
+  }
+
+  /** Writes a {@link StandaloneExport} of {@code version}, and returns its load response. */
+  static byte[] exportStandalone(TableEngine engine, ReadResponse version, Executor encoders) {
+    ExportBuilder builder =
+        new ExportBuilder(
+            engine, version, name -> StandaloneExport.PREFIX + "metadata/" + name, true, encoders);
+    return builder.finishExport(builder.exportAll());
+  }
+
+  /**
+   * Writes one manifest for each page of the sorted index, so each covers a partition range.
+   * Returns the files of the growing manifest, as {@link #exportChanges} does.
+   */
+  private List<DataFile> exportAll() {
     ReadRequest.Builder request =
         ReadRequest.newBuilder()
             .setVersion(version.getVersion())
@@ -86,14 +125,14 @@ final class ExportBuilder {
       addManifest(() -> Manifest.writeManifest(FileList.fromBytes(page.getFiles()), layout, files));
       token = page.getResumeToken();
     } while (!token.isEmpty());
-    return finishExport(List.of());
+    return List.of();
   }
 
   /**
    * Reuses the manifests of {@code previous}, which has the same lease, that lost no file, unless a
    * full export is necessary or cheaper.
    */
-  Export exportChanges(Export previous) {
+  private List<DataFile> exportChanges(Export previous) {
     long commitCount = version.getVersion() - previous.version().getVersion();
     if (!layout.canReuseManifestsOf(previous.layout())
         || commitCount
@@ -108,7 +147,8 @@ final class ExportBuilder {
         : exportAll();
   }
 
-  private Export applyChanges(Export previous, Set<DataFile> added, Set<String> removedLocations) {
+  private List<DataFile> applyChanges(
+      Export previous, Set<DataFile> added, Set<String> removedLocations) {
     long[] removedHashes = Manifest.hashLocations(removedLocations);
     for (Manifest manifest : previous.fullManifests()) {
       if (manifest.mayContainAny(removedHashes)) {
@@ -119,12 +159,12 @@ final class ExportBuilder {
     }
     if (added.size() < MAX_RECENT_FILE_COUNT) {
       // The copy keeps the decoded pages, which the files are views of, from staying in memory.
-      return finishExport(FileList.of(added));
+      return FileList.of(added);
     }
     for (List<DataFile> group : Lists.partition(List.copyOf(added), MAX_MANIFEST_FILE_COUNT)) {
       addManifest(() -> Manifest.writeManifest(group, layout, files));
     }
-    return finishExport(List.of());
+    return List.of();
   }
 
   /** Returns false if too many files changed. */
@@ -165,7 +205,7 @@ final class ExportBuilder {
     pendingManifests.add(CompletableFuture.supplyAsync(writer, encoders));
   }
 
-  private Export finishExport(List<DataFile> recentFiles) {
+  private byte[] finishExport(List<DataFile> recentFiles) {
     pendingManifests.forEach(manifest -> fullManifests.add(manifest.join()));
     fullManifests.removeIf(manifest -> manifest.getFileCount() == 0);
     List<Manifest> manifests = new ArrayList<>(fullManifests);
@@ -181,19 +221,17 @@ final class ExportBuilder {
         version.getFileCount());
     TableHeader header =
         engine.runAtVersion(version.getVersion(), state -> completedFuture(state.header())).join();
+    boolean hasImports = header.getImportLocationsCount() > 0;
+    Map<String, String> properties = layout.createProperties(hasImports);
+    if (!standalone) {
+      properties.put(TableProperties.WRITE_DATA_LOCATION, UNWRITABLE_LOCATION);
+    }
+    String location = engine.getStore().getLocation(standalone ? StandaloneExport.PREFIX : "");
     TableMetadata metadata =
-        SnapshotWriter.writeSnapshot(
-            version,
-            header.getImportLocationsCount() > 0,
-            engine.getStore().getLocation(""),
-            layout,
-            manifests,
-            files);
-    String response =
-        LoadTableResponseParser.toJson(
-            LoadTableResponse.builder().withTableMetadata(metadata).build());
+        SnapshotWriter.writeSnapshot(version, properties, location, layout, manifests, files);
     files.awaitWrites();
-    return new Export(
-        version, layout, lease, List.copyOf(fullManifests), recentFiles, response.getBytes(UTF_8));
+    Set<Integer> zeroDefaultIds = new HashSet<>(layout.getDefinition().getPartitionFieldIds());
+    manifests.forEach(manifest -> zeroDefaultIds.removeAll(manifest.importedNullIds()));
+    return LoadResponses.encodeResponse(metadata, hasImports ? zeroDefaultIds : Set.of());
   }
 }

@@ -1,6 +1,5 @@
 package io.tablelog.server.iceberg;
 
-import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectNotFoundException;
@@ -9,35 +8,34 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
-/**
- * The objects that one export writes. They belong to an upload that no commit consumes, so cleanup
- * deletes them when the lease closes. Thread-safe.
- */
+/** The objects that one export writes. Thread-safe. */
 @SuppressWarnings("serial") // Iceberg's interface is serializable, but this instance stays local.
 final class ExportFiles implements FileIO {
   private static final int MAX_PENDING_WRITE_COUNT = 16;
 
   private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_COUNT);
   private final ObjectStore store;
-  private final Upload upload;
+  private final UnaryOperator<String> createKey;
   private final Scheduler scheduler;
   private final List<InMemoryOutputFile> createdByIceberg = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<Void>> writes = new CopyOnWriteArrayList<>();
 
-  ExportFiles(ObjectStore tableStore, Upload upload, Scheduler scheduler) {
+  /** {@code createKey} maps a file name to its key. */
+  ExportFiles(ObjectStore tableStore, UnaryOperator<String> createKey, Scheduler scheduler) {
     this.store = tableStore;
-    this.upload = upload;
+    this.createKey = createKey;
     this.scheduler = scheduler;
   }
 
   String allocateLocation(String suffix) {
-    return store.getLocation(upload.createMetadataKey(scheduler.createUniqueId() + suffix));
+    return store.getLocation(createKey.apply(scheduler.createUniqueId() + suffix));
   }
 
   /** Starts a write, which {@link #awaitWrites} completes. Blocks while too many are pending. */
@@ -80,6 +78,6 @@ final class ExportFiles implements FileIO {
   }
 
   private String getKey(String location) {
-    return upload.createMetadataKey(location.substring(location.lastIndexOf('/') + 1));
+    return createKey.apply(location.substring(location.lastIndexOf('/') + 1));
   }
 }

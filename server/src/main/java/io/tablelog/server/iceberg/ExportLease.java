@@ -27,12 +27,16 @@ final class ExportLease {
   private final long pinnedVersion;
   private volatile long renewedNanos;
 
+  /** The last renewal at which the pinned version was still the head. */
+  private volatile long pinnedHeadNanos;
+
   /** Opens a lease that pins the head. Blocks. */
   ExportLease(RecordCommitter committer, String table, Scheduler scheduler) {
     this.committer = committer;
     this.table = table;
     this.scheduler = scheduler;
     this.renewedNanos = scheduler.getNanoTime();
+    this.pinnedHeadNanos = renewedNanos;
     OpenLease.Builder open =
         OpenLease.newBuilder()
             .setOwner(committer.formatLeaseOwner("iceberg export"))
@@ -57,12 +61,20 @@ final class ExportLease {
     return !isClosed(head) && scheduler.getNanoTime() - renewedNanos < RENEWAL_PERIOD.toNanos();
   }
 
-  /** Renews the lease unless it is fresh. Returns false if it is closed. Blocks. */
+  /**
+   * Renews the lease unless it is fresh. Returns false if it is closed, or if a renewal would pin a
+   * superseded version for more than two timeouts in all. Blocks.
+   */
   boolean keepOpen(TableState head) {
     if (isFresh(head) || isClosed(head)) {
       return !isClosed(head);
     }
     long sentNanos = scheduler.getNanoTime();
+    if (head.getVersion() <= pinnedVersion) {
+      pinnedHeadNanos = sentNanos;
+    } else if (sentNanos - pinnedHeadNanos > TIMEOUT.toNanos()) {
+      return false;
+    }
     boolean renewed =
         commitRecord(LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(id)))
             .join()

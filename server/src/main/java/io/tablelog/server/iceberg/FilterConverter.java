@@ -5,7 +5,6 @@ import io.tablelog.core.expression.Predicates;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.List;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
@@ -22,27 +21,21 @@ import org.apache.iceberg.util.ByteBuffers;
  * differs between the two, such as "not equal" on a null, select every row.
  */
 final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predicate> {
-  private final Schema schema;
-  private final boolean caseSensitive;
+  private final ScanColumns columns;
 
-  private FilterConverter(Schema schema, boolean caseSensitive) {
-    this.schema = schema;
-    this.caseSensitive = caseSensitive;
+  private FilterConverter(ScanColumns columns) {
+    this.columns = columns;
   }
 
-  static Predicate convertFilter(Expression filter, Schema schema, boolean caseSensitive) {
-    return ExpressionVisitors.visit(
-        Expressions.rewriteNot(filter), new FilterConverter(schema, caseSensitive));
+  static Predicate convertFilter(Expression filter, ScanColumns columns) {
+    return ExpressionVisitors.visit(Expressions.rewriteNot(filter), new FilterConverter(columns));
   }
 
   @Override
   public <T> Predicate predicate(UnboundPredicate<T> term) {
     String name = term.ref().name();
-    Types.NestedField column =
-        caseSensitive
-            ? schema.asStruct().field(name)
-            : schema.asStruct().caseInsensitiveField(name);
-    if (column == null
+    Types.NestedField column = columns.resolveName(name);
+    if (columns.snapshotSchema().asStruct().field(column.fieldId()) == null
         || (column.type().equals(Types.FloatType.get()) && exceedsFloatRange(term))) {
       return alwaysTrue();
     }
@@ -98,7 +91,7 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
         || !reference.type().isPrimitiveType()) {
       return alwaysTrue();
     }
-    String column = schema.findField(reference.fieldId()).name();
+    String column = columns.snapshotSchema().findField(reference.fieldId()).name();
     return switch (term.op()) {
       case IS_NULL -> Predicates.isNull(column);
       case NOT_NULL -> Predicates.isNotNull(column);

@@ -1,5 +1,6 @@
 package io.tablelog.server.iceberg;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
@@ -19,10 +20,13 @@ import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.hc.core5.http.NameValuePair;
+import org.apache.hc.core5.net.URIBuilder;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /** Routes the requests of the Iceberg REST protocol. All tables are in the namespace "default". */
@@ -49,8 +53,19 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
           "POST /v1/{prefix}/namespaces/{namespace}/tables",
           "POST " + TABLE_TEMPLATE,
           "DELETE " + TABLE_TEMPLATE);
+
+  /** pyiceberg's plan requests do not name the snapshot that it loaded. */
+  private static final Map<String, String> OVERRIDES =
+      Map.of("rest-scan-planning-enabled", "false");
+
+  /** A listing is one page and a table has one snapshot, so the last four change no response. */
+  private static final Set<String> QUERY_PARAMETERS =
+      Set.of("warehouse", "parent", "pageToken", "pageSize", "snapshots", "referenced-by");
+
   private static final int LISTING_CONCURRENCY = 32;
   private static final HttpResponse NO_CONTENT = HttpResponse.ofText(204, "");
+  private static final HttpResponse NOT_FOUND =
+      HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
 
   private final EnginePool pool;
   private final RequestGate gate;
@@ -89,9 +104,11 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   }
 
   private CompletableFuture<HttpResponse> routeRequest(HttpRequest request) {
+    checkParameters(request);
     String path = request.uri().getPath().substring(PATH.length());
     Matcher match = NAMESPACE_PATH.matcher(path);
-    if (match.matches() && !match.group("namespace").equals(NAMESPACE)) {
+    String namespace = match.matches() ? match.group("namespace") : getParameter(request, "parent");
+    if (!namespace.isEmpty() && !namespace.equals(NAMESPACE)) {
       return completedFuture(
           HttpResponse.ofError(
               404, "NoSuchNamespaceException", "The only namespace is " + NAMESPACE));
@@ -107,6 +124,26 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
     return action.equals("GET")
         ? loadTable(table)
         : completedFuture(serveTable(request, table, action));
+  }
+
+  private void checkParameters(HttpRequest request) {
+    for (NameValuePair parameter : new URIBuilder(request.uri()).getQueryParams()) {
+      checkArgument(
+          QUERY_PARAMETERS.contains(parameter.getName()),
+          "This catalog does not support the parameter '%s'",
+          parameter.getName());
+    }
+    String warehouse = getParameter(request, "warehouse");
+    checkArgument(
+        warehouse.isEmpty()
+            || List.of(warehouse, warehouse + "/").contains(pool.getStore().getLocation("")),
+        "This catalog does not serve warehouse '%s'; omit the setting, or give the server's warehouse location",
+        warehouse);
+  }
+
+  private static String getParameter(HttpRequest request, String name) {
+    NameValuePair parameter = new URIBuilder(request.uri()).getFirstQueryParam(name);
+    return parameter == null ? "" : Strings.nullToEmpty(parameter.getValue());
   }
 
   /**
@@ -137,13 +174,13 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
               200, Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
     } else if (path.equals("/v1/config")) {
       return HttpResponse.ofJson(
-          200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
+          200, Map.of("defaults", Map.of(), "overrides", OVERRIDES, "endpoints", ENDPOINTS));
     } else if (path.equals("/v1/namespaces")) {
-      boolean hasParent = String.valueOf(request.uri().getQuery()).matches("(.*&)?parent=[^&].*");
+      boolean hasParent = !getParameter(request, "parent").isEmpty();
       return HttpResponse.ofJson(
           200, Map.of("namespaces", hasParent ? List.of() : List.of(List.of(NAMESPACE))));
     }
-    return HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
+    return NOT_FOUND;
   }
 
   private HttpResponse serveTable(HttpRequest request, String table, String action) {
@@ -152,8 +189,15 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
       case "POST/plan" -> wrapJson(planner.planScan(pool.getEngine(table), request.body()));
       case "POST/tasks" -> wrapJson(planner.fetchTasks(pool.getEngine(table), request.body()));
       case "POST/metrics" -> NO_CONTENT;
+      case "POST/export" -> {
+        gate.checkAdmission(request.caller(), table, Right.ADMIN);
+        yield wrapJson(StandaloneExport.exportHead(pool.getEngine(table), threads.encoders()));
+      }
       // A plan holds nothing that its cancellation could free.
-      default -> action.startsWith("DELETE/plan/") ? NO_CONTENT : refuseWrite();
+      default ->
+          action.startsWith("DELETE/plan/")
+              ? NO_CONTENT
+              : action.startsWith("GET") ? NOT_FOUND : refuseWrite();
     };
   }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.iceberg.DataFiles;
@@ -46,6 +47,7 @@ final class IcebergLayout {
   private final PartitionSpec spec;
 
   IcebergLayout(TableDefinition definition, ObjectStore tableStore) {
+    definition.getSchema().checkDistinctPaths();
     this.definition = definition;
     this.store = tableStore;
     this.schema = new Schema(convertFields(definition.getSchema().getFields()));
@@ -100,6 +102,16 @@ final class IcebergLayout {
   String getLocation(DataFile file) {
     String path = file.getPath();
     return path.startsWith(Upload.DATA_PREFIX) ? store.getLocation(path) : path;
+  }
+
+  /** Adds the partition columns in which {@code file} is null to {@code ids}, if it is imported. */
+  void collectImportedNullIds(org.apache.iceberg.DataFile file, Set<Integer> ids) {
+    for (int index = 0; index < file.partition().size(); index++) {
+      if (file.partition().get(index, Object.class) == null
+          && !file.location().startsWith(store.getLocation(Upload.DATA_PREFIX))) {
+        ids.add(definition.getPartitionFieldIds().get(index));
+      }
+    }
   }
 
   /** Returns a converter for one thread. It reuses its builders, which are expensive to create. */
@@ -193,7 +205,7 @@ final class IcebergLayout {
   private MappedFields mapFields(int parentId, List<Field> fields) {
     List<MappedField> mapped = new ArrayList<>();
     for (Field field : fields) {
-      List<String> names = definition.getImportedNames(field.id());
+      List<String> names = definition.getImportedSpellings(field.id());
       List<Field> children = field.type().getChildren();
       mapped.add(
           children.isEmpty()

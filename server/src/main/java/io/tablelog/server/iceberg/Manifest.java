@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -23,8 +24,9 @@ import org.apache.iceberg.inmemory.InMemoryOutputFile;
  *
  * @param locationHashes the sorted hashes of its files' locations: 8 bytes a file find the
  *     manifests that a removal may affect
+ * @param importedNullIds the partition columns in which one of its imported files is null
  */
-record Manifest(ManifestFile file, long[] locationHashes) {
+record Manifest(ManifestFile file, long[] locationHashes, Set<Integer> importedNullIds) {
   /** Iceberg's default, level 9, takes most of an export's time and saves 4% of the bytes. */
   private static final Map<String, String> WRITER_PROPERTIES =
       Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
@@ -66,15 +68,18 @@ record Manifest(ManifestFile file, long[] locationHashes) {
         ManifestFiles.write(
             SnapshotWriter.FORMAT_VERSION, layout.getSpec(), output, null, WRITER_PROPERTIES);
     LongStream.Builder hashes = LongStream.builder();
+    Set<Integer> importedNullIds = new HashSet<>();
     try (writer) {
       for (org.apache.iceberg.DataFile entry : entries) {
         writer.add(entry);
+        layout.collectImportedNullIds(entry, importedNullIds);
         hashes.add(Upload.hashKey(entry.location()));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    Manifest manifest = new Manifest(writer.toManifestFile(), hashes.build().sorted().toArray());
+    Manifest manifest =
+        new Manifest(writer.toManifestFile(), hashes.build().sorted().toArray(), importedNullIds);
     if (manifest.getFileCount() > 0) {
       files.writeFile(output.location(), output.toByteArray());
     }

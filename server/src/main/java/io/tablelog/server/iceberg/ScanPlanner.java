@@ -1,13 +1,8 @@
 package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.BooleanNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.message.ReadRequest;
@@ -16,21 +11,17 @@ import io.tablelog.core.schema.TableDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Base64;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.util.JsonUtil;
 
-/**
- * Plans a scan from the file index, one page for each request. A plan task is the original request
- * plus its version and position, so any server can continue it.
- */
+/** Plans a scan from the file index, one page for each request. */
 final class ScanPlanner {
-  private static final String SNAPSHOT_ID = "snapshot-id";
-  private static final String RESUME_TOKEN = "resume-token";
-
   /** Each task repeats the filter, so one page of the index may need many responses. */
   private static final int RESPONSE_BYTE_COUNT = 4 << 20;
 
@@ -40,65 +31,74 @@ final class ScanPlanner {
 
   /** Answers a PlanTableScanRequest. Blocks. */
   byte[] planScan(TableEngine engine, byte[] request) {
-    ObjectNode scan = parseObject(request);
-    checkArgument(
-        !scan.hasNonNull("start-snapshot-id"),
-        "Incremental scans (start-snapshot-id) are not supported");
-    return planPage(engine, scan, true);
+    return planPage(engine, ScanRequest.parsePlanRequest(request), true);
   }
 
   /** Answers a FetchScanTasksRequest. Blocks. */
   byte[] fetchTasks(TableEngine engine, byte[] request) {
-    ObjectNode task =
-        parseObject(JsonUtil.getString("plan-task", parseObject(request)).getBytes(UTF_8));
-    checkArgument(task.has(SNAPSHOT_ID), "plan-task was not issued by this catalog");
-    return planPage(engine, task, false);
+    return planPage(engine, ScanRequest.parseTasksRequest(request), false);
   }
 
-  private static ObjectNode parseObject(byte[] json) {
-    try {
-      JsonNode node = JsonUtil.mapper().readTree(json);
-      checkArgument(node.isObject(), "Expected a JSON object");
-      return (ObjectNode) node;
-    } catch (IOException malformed) {
-      throw new IllegalArgumentException("Malformed JSON: " + malformed.getMessage(), malformed);
-    }
-  }
-
-  private byte[] planPage(TableEngine engine, ObjectNode scan, boolean isFirstPage) {
-    ReadRequest.Builder request = ReadRequest.newBuilder();
-    if (scan.hasNonNull(SNAPSHOT_ID)) {
-      request.setVersion(JsonUtil.getLong(SNAPSHOT_ID, scan));
-    }
+  private byte[] planPage(TableEngine engine, ScanRequest scan, boolean isFirstPage) {
+    ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(scan.getSnapshotId());
     ReadResponse version = engine.readSnapshot(request.build()).join();
-    TableExporter.requireTable(engine.getName(), version.getExists());
-    IcebergLayout layout =
-        new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
-    JsonNode filter = scan.hasNonNull("filter") ? scan.get("filter") : BooleanNode.TRUE;
+    ReadResponse head = engine.readSnapshot(ReadRequest.getDefaultInstance()).join();
+    TableExporter.requireTable(engine.getName(), version.getExists() && head.getExists());
+    checkArgument(
+        version.getIncarnation() == head.getIncarnation(),
+        "Table %s was replaced after snapshot-id=%s; load it again",
+        engine.getName(),
+        version.getVersion());
+    IcebergLayout layout = createLayout(engine, version);
+    ScanColumns columns =
+        new ScanColumns(
+            layout.getSchema(),
+            (scan.usesSnapshotSchema() ? layout : createLayout(engine, head)).getSchema(),
+            scan.isCaseSensitive());
+    // A task is a whole file, so the client applies the projection.
+    scan.findSelectedNames().ifPresent(columns::resolveIds);
+    Function<io.tablelog.core.file.DataFile, DataFile> converter = layout.createFileConverter();
+    Optional<Set<Integer>> statisticsIds = scan.findStatisticsNames().map(columns::resolveIds);
     request
-        .setVersion(version.getVersion())
-        .setResumeToken(
-            ByteString.copyFrom(Base64.getDecoder().decode(scan.path(RESUME_TOKEN).asText())))
+        .setResumeToken(scan.getResumeToken())
         .setPredicate(
-            FilterConverter.convertFilter(
-                    ExpressionParser.fromJson(filter.toString()),
-                    layout.getSchema(),
-                    scan.path("case-sensitive").asBoolean(true))
+            FilterConverter.convertFilter(ExpressionParser.fromJson(scan.getFilterJson()), columns)
                 .bindToSchema(layout.getDefinition().getSchema())
                 .toProto());
-    ReadResponse page = engine.readSnapshot(request.build()).join();
-    scan.put(SNAPSHOT_ID, version.getVersion());
+    return encodePage(
+        scan,
+        engine.readSnapshot(request.build()).join(),
+        layout,
+        converter.andThen(
+            file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
+        isFirstPage);
+  }
+
+  private static IcebergLayout createLayout(TableEngine engine, ReadResponse version) {
+    return new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
+  }
+
+  private static DataFile retainStatistics(DataFile file, Set<Integer> fieldIds) {
+    return fieldIds.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(fieldIds);
+  }
+
+  private byte[] encodePage(
+      ScanRequest scan,
+      ReadResponse page,
+      IcebergLayout layout,
+      Function<io.tablelog.core.file.DataFile, DataFile> converter,
+      boolean isFirstPage) {
     permits.acquireUninterruptibly();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonUtil.factory().createGenerator(output)) {
       json.writeStartObject();
       if (isFirstPage) {
         json.writeStringField("status", "completed");
-        json.writeStringField("plan-id", Long.toString(version.getVersion()));
+        json.writeStringField("plan-id", Long.toString(scan.getSnapshotId()));
       }
       FileList files = FileList.fromBytes(page.getFiles());
-      var converter = layout.createFileConverter();
-      String residual = filter.toString();
+
+      String residual = scan.getFilterJson();
       int index = 0;
       json.writeArrayFieldStart("file-scan-tasks");
       while (index < files.size() && output.size() < RESPONSE_BYTE_COUNT) {
@@ -110,7 +110,7 @@ final class ScanPlanner {
           index < files.size() ? files.get(index).toBytes() : page.getResumeToken().toByteArray();
       if (token.length > 0) {
         json.writeArrayFieldStart("plan-tasks");
-        json.writeString(scan.put(RESUME_TOKEN, token).toString());
+        json.writeString(scan.formatPlanTask(token));
         json.writeEndArray();
       }
       json.writeEndObject();

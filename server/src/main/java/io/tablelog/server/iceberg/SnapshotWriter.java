@@ -2,18 +2,27 @@ package io.tablelog.server.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.message.ReadResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.util.JsonUtil;
 
 /** Writes the manifest list and the metadata of an Iceberg table that has one snapshot. */
 final class SnapshotWriter implements TableOperations {
@@ -21,7 +30,7 @@ final class SnapshotWriter implements TableOperations {
 
   private final ExportFiles files;
   private final long snapshotId;
-  private TableMetadata metadata;
+  private final TableMetadata metadata;
 
   private SnapshotWriter(ExportFiles files, long snapshotId, TableMetadata metadata) {
     this.files = files;
@@ -32,27 +41,48 @@ final class SnapshotWriter implements TableOperations {
   /** Returns the metadata of {@code version}, whose number is the snapshot id. */
   static TableMetadata writeSnapshot(
       ReadResponse version,
-      boolean hasImports,
+      Map<String, String> properties,
       String tableLocation,
       IcebergLayout layout,
       List<Manifest> manifests,
       ExportFiles files) {
-    SnapshotWriter writer =
-        new SnapshotWriter(
-            files,
-            version.getVersion(),
-            createEmptyMetadata(version, hasImports, tableLocation, layout));
-    AppendFiles append = new BaseTable(writer, tableLocation, report -> {}).newFastAppend();
+    TableMetadata empty = createEmptyMetadata(version, properties, tableLocation, layout);
+    SnapshotWriter writer = new SnapshotWriter(files, version.getVersion(), empty);
+    // A shutdown hook stops Iceberg's global thread pool while the server still drains.
+    ExecutorService callerThread = MoreExecutors.newDirectExecutorService();
+    AppendFiles append =
+        new BaseTable(writer, tableLocation, report -> {})
+            .newFastAppend()
+            .scanManifestsWith(callerThread)
+            .writeManifestsWith(callerThread, 1);
     manifests.forEach(manifest -> append.appendManifest(manifest.file()));
-    append.commit();
     String location = files.allocateLocation(".metadata.json");
-    String json = TableMetadataParser.toJson(writer.metadata);
+    String json =
+        TableMetadataParser.toJson(
+            TableMetadata.buildFrom(empty)
+                .setBranchSnapshot(convertToOverwrite(append.apply()), SnapshotRef.MAIN_BRANCH)
+                .build());
     files.writeFile(location, json.getBytes(UTF_8));
     return TableMetadataParser.fromJson(location, json);
   }
 
+  /**
+   * Declares that the snapshot replaces one that is not available. An incremental reader would take
+   * every row of a first append for a new row.
+   */
+  private static Snapshot convertToOverwrite(Snapshot append) {
+    ObjectNode json = JsonUtil.parse(SnapshotParser.toJson(append), node -> (ObjectNode) node);
+    json.put("parent-snapshot-id", 0)
+        .withObjectProperty("summary")
+        .put("operation", DataOperations.OVERWRITE);
+    return SnapshotParser.fromJson(json.toString());
+  }
+
   private static TableMetadata createEmptyMetadata(
-      ReadResponse version, boolean hasImports, String tableLocation, IcebergLayout layout) {
+      ReadResponse version,
+      Map<String, String> properties,
+      String tableLocation,
+      IcebergLayout layout) {
     return TableMetadata.buildFromEmpty(FORMAT_VERSION)
         .assignUUID(
             UUID.nameUUIDFromBytes((tableLocation + "#" + version.getIncarnation()).getBytes(UTF_8))
@@ -61,7 +91,7 @@ final class SnapshotWriter implements TableOperations {
         .setCurrentSchema(layout.getSchema(), layout.getDefinition().getLastFieldId())
         .setDefaultPartitionSpec(layout.getSpec())
         .setDefaultSortOrder(SortOrder.unsorted())
-        .setProperties(layout.createProperties(hasImports))
+        .setProperties(properties)
         .discardChanges()
         .build();
   }
@@ -78,7 +108,7 @@ final class SnapshotWriter implements TableOperations {
 
   @Override
   public void commit(TableMetadata base, TableMetadata next) {
-    metadata = next;
+    throw new UnsupportedOperationException("The snapshot is applied without a commit");
   }
 
   @Override

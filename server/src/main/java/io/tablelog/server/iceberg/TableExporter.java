@@ -129,8 +129,8 @@ final class TableExporter {
     return Optional.of(
         version.getVersion() == previous.version().getVersion()
             ? previous
-            : new ExportBuilder(getEngine(), version, previous.lease(), threads.encoders())
-                .exportChanges(previous));
+            : ExportBuilder.exportVersion(
+                getEngine(), version, previous.lease(), previous, threads.encoders()));
   }
 
   private Export exportAll(Executor encoders) {
@@ -140,7 +140,7 @@ final class TableExporter {
     try {
       ReadResponse version =
           readVersion(ReadRequest.newBuilder().setVersion(lease.getPinnedVersion()));
-      Export export = new ExportBuilder(getEngine(), version, lease, encoders).exportAll();
+      Export export = ExportBuilder.exportVersion(getEngine(), version, lease, null, encoders);
       LOG.info(
           "Full Iceberg export table={} version={} file_count={} duration_ms={} lease_ms={}",
           table,

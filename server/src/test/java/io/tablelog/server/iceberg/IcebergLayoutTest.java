@@ -76,10 +76,7 @@ final class IcebergLayoutTest {
   @Test
   void prunesByTheOtherTermsIfOneCannotBeConverted() {
     Expression filter =
-        Expressions.and(
-            Expressions.equal("part", 7L),
-            Expressions.lessThan("x", "Infinity"),
-            Expressions.equal("unknown", 1L));
+        Expressions.and(Expressions.equal("part", 7L), Expressions.lessThan("x", "Infinity"));
 
     assertThat(convertFilter(filter)).isEqualTo(Predicates.equal("part", 7));
   }
@@ -90,12 +87,14 @@ final class IcebergLayoutTest {
 
     assertThat(
             FilterConverter.convertFilter(
-                Expressions.equal("f", -3.4028235E38), floats.getSchema(), true))
+                Expressions.equal("f", -3.4028235E38),
+                new ScanColumns(floats.getSchema(), floats.getSchema(), true)))
         .isEqualTo(Predicates.alwaysTrue());
   }
 
   private Predicate convertFilter(Expression filter) {
-    return FilterConverter.convertFilter(filter, layout.getSchema(), false);
+    return FilterConverter.convertFilter(
+        filter, new ScanColumns(layout.getSchema(), layout.getSchema(), false));
   }
 
   private boolean mayMatch(DataFile file, Expression filter) {

@@ -140,6 +140,19 @@ final class TableExporterTest {
   }
 
   @Test
+  void pinsASupersededVersionForAtMost140Minutes() {
+    loadTable();
+    appendFile();
+    advanceClock(59);
+    loadTable();
+    advanceClock(69);
+    loadTable();
+    advanceClock(13);
+
+    assertThat(table.runCleanup(CLEANUP).oldestRetainedVersion()).isEqualTo(2);
+  }
+
+  @Test
   void releasesOldVersionsOfATableThatBecameIdle() {
     loadTable();
     long version = appendFile();
