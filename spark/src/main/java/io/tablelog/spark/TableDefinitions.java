@@ -7,9 +7,10 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Type;
 import io.tablelog.spark.convert.SparkSchemas;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,8 +19,13 @@ import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.types.ByteType;
+import org.apache.spark.sql.types.CharType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataType$;
+import org.apache.spark.sql.types.ShortType;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.VarcharType;
 
 /** Converts Spark's CREATE and ALTER statements. What a table cannot represent is an error. */
 final class TableDefinitions {
@@ -31,16 +37,17 @@ final class TableDefinitions {
   private TableDefinitions() {}
 
   static TableDefinition createDefinition(TableInfo info) {
-    Map<String, String> properties = new HashMap<>(info.properties());
-    checkArgument(
-        !properties.containsKey(TableCatalog.PROP_LOCATION),
-        "LOCATION is not supported; use the import procedure for existing files");
+    Map<String, String> properties = TablePropertyRules.convertProperties(info.properties());
     String provider =
         Objects.requireNonNullElse(properties.remove(TableCatalog.PROP_PROVIDER), PROVIDER);
     checkArgument(
         provider.equalsIgnoreCase(PROVIDER) || provider.equalsIgnoreCase("parquet"),
         "USING %s is not supported in a Tablelog catalog",
         provider);
+    checkArgument(
+        info.constraints().length == 0,
+        "Constraints other than NOT NULL are not supported: %s",
+        Arrays.toString(info.constraints()));
     Schema schema = SparkSchemas.fromSparkSchema(info.schema());
     for (Column column : info.columns()) {
       if (column.comment() != null) {
@@ -56,6 +63,42 @@ final class TableDefinitions {
       partitionColumns.add(transform.references()[0].fieldNames()[0]);
     }
     return TableDefinition.createDefinition(schema, partitionColumns).withProperties(properties);
+  }
+
+  /**
+   * Refuses a type that a statement declares, unless the table would keep all of it. The types that
+   * CREATE TABLE AS SELECT derives from its query are widened instead.
+   */
+  static void checkDeclaredType(String column, DataType type) {
+    checkArgument(
+        !type.existsRecursively(
+            part ->
+                part instanceof ByteType
+                    || part instanceof ShortType
+                    || part instanceof VarcharType
+                    || part instanceof CharType),
+        "Tablelog does not support the type %s of column %s, because it would not enforce the range or length; use INT for TINYINT and SMALLINT, and STRING for CHAR and VARCHAR",
+        type.sql(),
+        column);
+    checkArgument(
+        !type.existsRecursively(
+            part ->
+                part instanceof StructType struct
+                    && Arrays.stream(struct.fields())
+                        .anyMatch(field -> field.getComment().isDefined())),
+        "Only top-level columns can have comments, not the fields of %s",
+        column);
+  }
+
+  static void checkDeclaredTypes(TableInfo info) {
+    for (Column column : info.columns()) {
+      checkDeclaredType(column.name(), column.dataType());
+    }
+  }
+
+  private static Type convertDeclaredType(String[] path, DataType type) {
+    checkDeclaredType(String.join(".", path), type);
+    return SparkSchemas.fromSparkType(type);
   }
 
   static Column[] toColumns(TableDefinition definition) {
@@ -90,6 +133,9 @@ final class TableDefinitions {
     for (TableChange change : changes) {
       if (change instanceof TableChange.UpdateColumnComment update) {
         result.add(createComment(definition, result, update.fieldNames(), update.newComment()));
+      } else if (change instanceof TableChange.SetProperty set) {
+        TablePropertyRules.convertProperties(Map.of(set.property(), set.value()))
+            .forEach((key, value) -> result.add(SchemaChange.setProperty(key, value)));
       } else {
         result.add(convertChange(change));
         if (change instanceof TableChange.AddColumn add && add.comment() != null) {
@@ -117,24 +163,24 @@ final class TableDefinitions {
   private static SchemaChange convertChange(TableChange change) {
     if (change instanceof TableChange.AddColumn add) {
       checkArgument(
-          add.isNullable() && add.position() == null,
-          "New column %s must be nullable, and is always the last",
+          add.isNullable() && add.position() == null && add.defaultValue() == null,
+          "New column %s must be nullable, cannot have a default, and is always the last",
           String.join(".", add.fieldNames()));
       return new SchemaChange.AddColumn(
-          List.of(add.fieldNames()), SparkSchemas.fromSparkType(add.dataType()));
+          List.of(add.fieldNames()), convertDeclaredType(add.fieldNames(), add.dataType()));
     } else if (change instanceof TableChange.DeleteColumn delete) {
       return new SchemaChange.DropColumn(List.of(delete.fieldNames()));
     } else if (change instanceof TableChange.RenameColumn rename) {
       return new SchemaChange.RenameColumn(List.of(rename.fieldNames()), rename.newName());
     } else if (change instanceof TableChange.UpdateColumnType update) {
       return new SchemaChange.WidenColumn(
-          List.of(update.fieldNames()), SparkSchemas.fromSparkType(update.newDataType()));
+          List.of(update.fieldNames()),
+          convertDeclaredType(update.fieldNames(), update.newDataType()));
     } else if (change instanceof TableChange.UpdateColumnNullability update && update.nullable()) {
       return new SchemaChange.MakeNullable(List.of(update.fieldNames()));
-    } else if (change instanceof TableChange.SetProperty set) {
-      return SchemaChange.setProperty(set.property(), set.value());
+
     } else if (change instanceof TableChange.RemoveProperty remove) {
-      return SchemaChange.removeProperty(remove.property());
+      return SchemaChange.removeProperty(TablePropertyRules.convertKey(remove.property()));
     }
     throw new UnsupportedOperationException(
         "Tablelog does not support the table change " + change.getClass().getSimpleName());

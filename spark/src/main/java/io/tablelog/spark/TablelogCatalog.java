@@ -6,6 +6,7 @@ import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.spark.procedure.Procedures;
 import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
 import java.time.Instant;
@@ -31,6 +32,7 @@ import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
+import org.apache.spark.sql.execution.command.ExplainCommand;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -40,7 +42,7 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 public final class TablelogCatalog
     implements StagingTableCatalog, SupportsNamespaces, ProcedureCatalog {
-  private static final String NAMESPACE = "default";
+  static final String NAMESPACE = "default";
   private static final String PROCEDURE_NAMESPACE = "system";
 
   private String name = "";
@@ -48,6 +50,7 @@ public final class TablelogCatalog
 
   @Override
   public void initialize(String catalogName, CaseInsensitiveStringMap catalogOptions) {
+    SparkVersions.checkSupported();
     name = catalogName;
     options = catalogOptions;
   }
@@ -136,6 +139,7 @@ public final class TablelogCatalog
   @Override
   public Table createTable(Identifier identifier, TableInfo info)
       throws TableAlreadyExistsException, NoSuchNamespaceException {
+    TableDefinitions.checkDeclaredTypes(info);
     return stageCreate(identifier, info);
   }
 
@@ -198,6 +202,14 @@ public final class TablelogCatalog
   @Override
   public Table alterTable(Identifier identifier, TableChange... changes)
       throws NoSuchTableException {
+    // Schema evolution happens while a statement is analyzed, which EXPLAIN does too.
+    checkArgument(
+        DriverResources.getCurrent()
+            .findExecution()
+            .filter(query -> query.logical() instanceof ExplainCommand)
+            .isEmpty(),
+        "Cannot explain a statement that changes the schema of %s",
+        qualifyName(identifier));
     TableVersion head = loadHead(identifier);
     if (changes.length > 0) {
       head.table().alterTable(TableDefinitions.convertChanges(head.getDefinition(), changes));

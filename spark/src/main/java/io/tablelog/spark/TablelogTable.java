@@ -103,6 +103,7 @@ class TablelogTable
         TableCapability.BATCH_WRITE,
         TableCapability.MICRO_BATCH_READ,
         TableCapability.STREAMING_WRITE,
+        TableCapability.AUTOMATIC_SCHEMA_EVOLUTION,
         TableCapability.TRUNCATE,
         TableCapability.OVERWRITE_BY_FILTER,
         TableCapability.OVERWRITE_DYNAMIC);
@@ -115,11 +116,13 @@ class TablelogTable
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+    TablelogFormat.checkPath(options.get("path"), name);
     return new QueryScanBuilder(version, options);
   }
 
   @Override
   public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    TablelogFormat.checkPath(info.options().get("path"), name);
     return new TablelogWriteBuilder(version, info);
   }
 

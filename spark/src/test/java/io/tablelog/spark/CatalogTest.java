@@ -16,7 +16,7 @@ class CatalogTest extends SparkFixture {
   @Test
   void createsListsAndDropsTables() {
     runSql(
-        "CREATE TABLE lake.default.t (id BIGINT NOT NULL COMMENT 'key', `a.b` VARCHAR(9), n SMALLINT) PARTITIONED BY (`a.b`) TBLPROPERTIES ('team'='x')",
+        "CREATE TABLE lake.default.t (id BIGINT NOT NULL COMMENT 'key', `a.b` STRING, n INT) PARTITIONED BY (`a.b`) TBLPROPERTIES ('team'='x')",
         "INSERT INTO t VALUES (1, 'a', 2)");
     TableDefinition definition = catalog.loadTable("t").getDefinition();
     assertThat(definition.getSchema())

@@ -15,6 +15,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +48,18 @@ abstract class SparkFixture {
   }
 
   SparkSession createSession() {
-    SparkSession session = APPLICATION.newSession();
+    return configureSession(APPLICATION.newSession());
+  }
+
+  /** Returns a session as it is after ADD JAR. */
+  SparkSession createSessionWithoutExtension() {
+    return configureSession(
+        Utils.withContextClassLoader(
+            ClassLoader.getPlatformClassLoader(),
+            () -> new org.apache.spark.sql.classic.SparkSession(APPLICATION.sparkContext())));
+  }
+
+  private SparkSession configureSession(SparkSession session) {
     session.conf().set("spark.sql.catalog.lake", TablelogCatalog.class.getName());
     session
         .conf()

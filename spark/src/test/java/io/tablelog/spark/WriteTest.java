@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.api.java.UDF1;
-import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,13 +47,7 @@ class WriteTest extends SparkFixture {
         "SET spark.sql.sources.partitionOverwriteMode=dynamic",
         "INSERT OVERWRITE t VALUES (6, NULL, 60), (7, 'c', 70), (8, 'c', 80)");
     assertRows("5,a,50", "3,b,30", "6,null,60", "7,c,70", "8,c,80");
-    assertThatThrownBy(
-            () ->
-                spark
-                    .sql("SELECT 7L id, 'c' p, 0 v")
-                    .writeTo("t")
-                    .overwrite(functions.expr("id = 7")))
-        .hasStackTraceContaining("may also hold other rows");
+
     runSql(
         "SET spark.sql.sources.partitionOverwriteMode=static",
         "INSERT OVERWRITE t SELECT * FROM t WHERE id > 6");

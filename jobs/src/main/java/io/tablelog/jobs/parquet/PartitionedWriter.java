@@ -103,11 +103,16 @@ public final class PartitionedWriter<T> implements AutoCloseable {
     currentFile = null;
   }
 
-  /** Returns all files, once the store has them. No row may be written afterwards. */
-  public List<DataFile> finishFiles() throws IOException {
+  /** Finishes the open files, so that later rows go to new ones. */
+  public void finishOpenFiles() throws IOException {
     for (LocalDataFile<T> file : List.copyOf(openFiles.values())) {
       finishFile(file);
     }
+  }
+
+  /** Returns all files, once the store has them. No row may be written afterwards. */
+  public List<DataFile> finishFiles() throws IOException {
+    finishOpenFiles();
     awaitUploads(0);
     return FileList.of(finishedFiles);
   }

@@ -9,5 +9,10 @@ final class SessionRules {
   static void injectRules(SparkSessionExtensions extensions) {
     extensions.injectHintResolutionRule(session -> new RefuseStreamTimeTravel());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
+    extensions.injectHintResolutionRule(session -> new CheckStatements());
+    extensions.injectCheckRule(session -> CheckStatements::checkProvider);
+    extensions.injectHintResolutionRule(session -> new EvolveSchemas());
+    extensions.injectPostHocResolutionRule(session -> new MaterializeSources());
+    extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());
   }
 }

@@ -6,6 +6,7 @@ import static io.tablelog.spark.procedure.SqlProcedure.requireText;
 
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
@@ -15,14 +16,16 @@ import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.importing.ImportJob;
 import io.tablelog.jobs.importing.SourceInspector;
 import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.spark.convert.RowCondition;
+import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.procedure.SqlProcedure.Arguments;
 import io.tablelog.spark.procedure.SqlProcedure.Result;
-import io.tablelog.spark.read.FileTaskTable;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
+import io.tablelog.spark.write.FileLimits;
+import io.tablelog.spark.write.RowJobs;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.types.DataTypes;
@@ -81,8 +84,7 @@ public final class Procedures {
     RedoPolicy policy =
         new RedoPolicy(
             arguments
-                .findText("reservation")
-                .map(Warehouse::parseDuration)
+                .findValue(OptionSpec.ofDuration("reservation"))
                 .orElse(RedoPolicy.DEFAULT.reservation()),
             arguments
                 .findText("max_rounds")
@@ -100,10 +102,9 @@ public final class Procedures {
     TableVersion head = warehouse.loadHead(arguments.getText("table"));
     CompactionOptions options =
         new CompactionOptions(
-            FileTaskTable.parseCondition(head, arguments.findText("condition").orElse("true")),
+            parseFileFilter(head, arguments.findText("condition").orElse("true")),
             arguments
-                .findText("target_size")
-                .map(JavaUtils::byteStringAsBytes)
+                .findValue(OptionSpec.ofByteCount("target_size"))
                 .orElse(CompactionOptions.DEFAULT_TARGET_BYTE_COUNT),
             arguments.getNames("sort_by"),
             arguments.findText("rewrite_all").map(Boolean::parseBoolean).orElse(false));
@@ -112,7 +113,10 @@ public final class Procedures {
                 head.table(),
                 options,
                 (write, groups, unused) ->
-                    new RowJobs(head, (Transaction) write)
+                    new RowJobs(
+                            head.travelTo(((Transaction) write).getSnapshot()),
+                            write.getFileAllocator(),
+                            new FileLimits(options.targetByteCount(), 0))
                         .copyGroups(groups, options.sortColumns()),
                 ProgressListener.NONE)
             .runPass();
@@ -122,6 +126,16 @@ public final class Procedures {
         result.added().fileCount(),
         result.removed().fileCount(),
         result.deferredPartitionCount());
+  }
+
+  private static Predicate parseFileFilter(TableVersion head, String condition) {
+    return RowCondition.parseText(head.getSchema(), condition)
+        .convertExactly()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "Argument condition=\"%s\" cannot select files; compare columns with literals"
+                        .formatted(condition)));
   }
 
   private static Result importFiles(Warehouse warehouse, Arguments arguments) {

@@ -12,8 +12,10 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.jobs.rewrite.RewriteLoop;
 import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.write.FileLimits;
 import io.tablelog.spark.write.InputColumns;
 import io.tablelog.spark.write.ReadSet;
+import io.tablelog.spark.write.RowJobs;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.sql.Column;
@@ -52,7 +54,11 @@ final class SparkMergeJob extends Job {
   protected JobResult runAttempt(@Nullable BatchId batch) {
     try (Transaction transaction = table.beginTransaction()) {
       transaction.setOperation(operation);
-      RowJobs jobs = new RowJobs(head, transaction);
+      RowJobs jobs =
+          new RowJobs(
+              head.travelTo(transaction.getSnapshot()),
+              transaction.getFileAllocator(),
+              FileLimits.DEFAULT);
       List<Field> keys = keyColumns.stream().map(jobs.getVersion().getSchema()::getField).toList();
       List<DataFile> sourceFiles = stageSource(jobs);
       checkUniqueKeys(jobs, sourceFiles, keys);

@@ -1,9 +1,12 @@
 package io.tablelog.spark.procedure;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.spark.option.OptionSet;
+import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.session.Warehouse;
 import io.tablelog.spark.write.BatchIds;
 import java.util.HashMap;
@@ -35,6 +38,12 @@ record SqlProcedure(
   record Arguments(Map<String, String> values) {
     Optional<String> findText(String parameter) {
       return Optional.ofNullable(values.get(parameter));
+    }
+
+    <T> Optional<T> findValue(OptionSpec<T> parameter) {
+      return OptionSet.of("argument", parameter)
+          .parseOptions(Maps.filterKeys(values, parameter::matchesKey))
+          .findValue(parameter);
     }
 
     String getText(String parameter) {

@@ -12,7 +12,7 @@ import io.tablelog.core.schema.Value;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.rewrite.FileRewrite;
 import io.tablelog.jobs.rewrite.Rewriter;
-import io.tablelog.spark.session.TableFiles;
+import io.tablelog.spark.write.RowJobs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -35,7 +35,6 @@ import org.apache.spark.sql.internal.SQLConf;
  * round rewrites only the files that the new commits affect.
  */
 final class UpsertRewriter implements Rewriter {
-  private static final long MAX_GROUP_BYTES = 128L << 20;
 
   private final RowJobs jobs;
   private final List<DataFile> sourceFiles;
@@ -96,8 +95,8 @@ final class UpsertRewriter implements Rewriter {
                 functions.collect_set(jobs.getFileColumn("t")),
                 functions.collect_set(jobs.getFileColumn("s")))
             .first();
-    List<DataFile> targets = selectFiles(files, matches.getList(0));
-    List<DataFile> sources = selectFiles(sourceFiles, matches.getList(1));
+    List<DataFile> targets = jobs.selectFiles(files, matches.getList(0));
+    List<DataFile> sources = jobs.selectFiles(sourceFiles, matches.getList(1));
     if (targets.isEmpty()) {
       return List.of();
     }
@@ -105,7 +104,7 @@ final class UpsertRewriter implements Rewriter {
     unprocessedTargets.addAll(targets);
     unprocessedSources.addAll(sources);
 
-    List<List<DataFile>> groups = FileGroups.packFiles(targets, MAX_GROUP_BYTES);
+    List<List<DataFile>> groups = FileGroups.packFiles(targets, RowJobs.MAX_GROUP_BYTES);
     Column matched = jobs.getColumn("r", keys.get(0)).isNotNull();
     Stream<Column> columns =
         jobs.getVersion().getSchema().getFields().stream()
@@ -198,13 +197,5 @@ final class UpsertRewriter implements Rewriter {
         .map(key -> jobs.getColumn(leftPrefix, key).equalTo(jobs.getColumn(rightPrefix, key)))
         .reduce(Column::and)
         .orElseThrow();
-  }
-
-  private List<DataFile> selectFiles(List<DataFile> files, List<String> locations) {
-    TableFiles table = jobs.getVersion().getFiles();
-    Set<String> selected = Set.copyOf(locations);
-    return files.stream()
-        .filter(file -> selected.contains(table.getLocation(file.getPath())))
-        .toList();
   }
 }

@@ -26,8 +26,7 @@ public abstract class FileScan
   private final List<Filter> rowGroupFilters;
   private @Nullable List<DataFile> files;
 
-  private record FileStatistics(OptionalLong sizeInBytes, OptionalLong numRows)
-      implements Statistics {}
+  record SizeEstimate(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
 
   FileScan(
       TableVersion version,
@@ -78,7 +77,7 @@ public abstract class FileScan
   @Override
   public Statistics estimateStatistics() {
     long rowCount = getFiles().stream().mapToLong(DataFile::getRowCount).sum();
-    return new FileStatistics(
+    return new SizeEstimate(
         OptionalLong.of(
             LongMath.saturatedMultiply(rowCount, Math.max(1, readSchema.defaultSize()))),
         OptionalLong.of(rowCount));

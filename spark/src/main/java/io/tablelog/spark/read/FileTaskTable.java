@@ -1,16 +1,15 @@
 package io.tablelog.spark.read;
 
 import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.spark.convert.SparkPredicates;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableCapability;
@@ -19,7 +18,6 @@ import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -51,22 +49,6 @@ public final class FileTaskTable implements SupportsRead {
         .toDataset();
   }
 
-  /** Returns a predicate that matches at least the rows that a SQL condition matches. */
-  public static Predicate parseCondition(TableVersion version, String condition) {
-    var leaf =
-        readFiles(version, List.of())
-            .where(condition)
-            .queryExecution()
-            .optimizedPlan()
-            .collectLeaves()
-            .head();
-    // The optimizer removes the scan when the condition is false.
-    return leaf instanceof DataSourceV2ScanRelation relation
-            && relation.scan() instanceof FileScan scan
-        ? scan.getPredicate()
-        : Predicates.alwaysFalse();
-  }
-
   private Dataset<Row> toDataset() {
     return org.apache.spark.sql.classic.Dataset.ofRows(
         org.apache.spark.sql.classic.SparkSession.active(),
@@ -80,9 +62,18 @@ public final class FileTaskTable implements SupportsRead {
 
   @Override
   public Column[] columns() {
-    StructType schema = SparkSchemas.toSparkSchema(version.getSchema().getFields());
-    return CatalogV2Util.structTypeToV2Columns(
-        schema.add(FileColumn.forSchema(version.getSchema()).name(), DataTypes.StringType, false));
+    return Stream.concat(
+            version.getSchema().getFields().stream()
+                .map(
+                    field ->
+                        Column.create(
+                            field.name(),
+                            SparkSchemas.toSparkType(field.type()),
+                            field.nullable())),
+            Stream.of(
+                Column.create(
+                    FileColumn.forSchema(version.getSchema()).name(), DataTypes.StringType, false)))
+        .toArray(Column[]::new);
   }
 
   @Override

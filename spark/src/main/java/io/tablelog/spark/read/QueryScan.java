@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
 import org.apache.spark.sql.internal.SQLConf;
@@ -64,6 +65,12 @@ public final class QueryScan extends FileScan {
   @Override
   List<DataFile> planFiles() {
     return planner.get();
+  }
+
+  @Override
+  public Batch toBatch() {
+    ReadOptions.validateOptions(options.asCaseSensitiveMap());
+    return this;
   }
 
   @Override

@@ -119,6 +119,7 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   public Scan build() {
     boolean filtered = getPredicates().length > 0;
     if (countsRows) {
+      ReadOptions.validateOptions(options.asCaseSensitiveMap());
       return new CountScan(
           filtered ? countPlannedRows() : version.snapshot().getRowCount(), convertPredicates());
     }

@@ -18,6 +18,8 @@ import org.apache.spark.sql.types.StructType;
  * and Spark's runtime filter reduces it to the files that have a matching row.
  */
 public final class RewriteScan extends FileScan {
+  private volatile boolean runtimeFilterEnabled = true;
+
   public RewriteScan(TableVersion version, StructType readSchema, Predicate[] conjuncts) {
     super(
         version,
@@ -33,8 +35,16 @@ public final class RewriteScan extends FileScan {
     };
   }
 
+  /** Keeps every planned file, because the query that selects files may miss matches. */
+  public void disableRuntimeFilter() {
+    runtimeFilterEnabled = false;
+  }
+
   @Override
   public void filter(Predicate[] conjuncts) {
+    if (!runtimeFilterEnabled) {
+      return;
+    }
     TableFiles table = getVersion().getFiles();
     for (Predicate conjunct : conjuncts) {
       if (conjunct.name().equals("IN") && conjunct.children()[0].equals(filterAttributes()[0])) {

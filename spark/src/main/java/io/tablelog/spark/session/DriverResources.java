@@ -6,12 +6,14 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerApplicationEnd;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -48,6 +50,12 @@ public final class DriverResources extends SparkListener {
     String executionId = context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
     checkState(executionId != null, "A Tablelog write must run inside a Spark SQL execution");
     return Long.parseLong(executionId);
+  }
+
+  /** Returns the query of the SQL execution that runs on this thread, if there is one. */
+  public Optional<QueryExecution> findExecution() {
+    return Optional.ofNullable(context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
+        .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)));
   }
 
   /** Runs {@code cleanup}, which must not block, when this thread's SQL execution ends. */

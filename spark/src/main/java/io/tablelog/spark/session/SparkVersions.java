@@ -15,6 +15,12 @@ public final class SparkVersions {
     return SUPPORTED_VERSIONS.stream().anyMatch(minor -> getVersion().startsWith(minor + "."));
   }
 
+  public static void checkSupported() {
+    if (!isSupported()) {
+      throw createUnsupportedError();
+    }
+  }
+
   public static UnsupportedOperationException createUnsupportedError() {
     return new UnsupportedOperationException(
         "tablelog-spark.jar supports Spark %s with Scala 2.13, but this is Spark %s with Scala %s"

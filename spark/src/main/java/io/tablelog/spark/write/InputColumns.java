@@ -1,14 +1,31 @@
 package io.tablelog.spark.write;
 
+import org.apache.spark.sql.types.DataType;
+
+import com.google.common.collect.MoreCollectors;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.session.TableVersion;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.analysis.TableOutputResolver;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BindReferences;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.If;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.RaiseError;
 import org.apache.spark.sql.catalyst.expressions.package$;
 import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
@@ -16,6 +33,8 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.types.DataTypeUtils;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.DataType$;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
@@ -30,21 +49,37 @@ public final class InputColumns {
   public static LogicalPlan resolveColumns(
       TableVersion target, LogicalPlan input, boolean allowsAbsent) {
     StructType expected = SparkSchemas.toSparkSchema(target.getSchema().getFields());
-    return TableOutputResolver.resolveOutputColumns(
-        target.table().getName(),
-        createAttributes(expected),
-        input,
-        true,
-        SQLConf.get(),
-        allowsAbsent);
+    // The last parameter is a boolean in Spark 4.1 and an enumeration in 4.2.
+    Method method =
+        Arrays.stream(TableOutputResolver.class.getMethods())
+            .filter(candidate -> candidate.getName().equals("resolveOutputColumns"))
+            .collect(MoreCollectors.onlyElement());
+    var fillModes = TableOutputResolver.DefaultValueFillMode$.MODULE$;
+    Object fillMode = allowsAbsent ? fillModes.FILL() : fillModes.NONE();
+    try {
+      return (LogicalPlan)
+          method.invoke(
+              null,
+              target.table().getName(),
+              createAttributes(expected),
+              input,
+              true,
+              SQLConf.get(),
+              method.getParameterTypes()[5] == boolean.class ? allowsAbsent : fillMode);
+    } catch (InvocationTargetException e) {
+      throw ExceptionUtils.asRuntimeException(e.getCause());
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Cannot call " + method, e);
+    }
   }
 
   /**
-   * Returns one expression over a stream's rows for each table column, or none if the rows need no
-   * conversion. Spark passes them to the sink unchecked.
+   * Returns one expression over the input rows for each table column, or none if the rows need no
+   * conversion. Spark does not convert the rows of a stream, or of saveAsTable in overwrite mode.
    */
   static List<Expression> createConversion(TableVersion target, StructType input) {
-    if (input.asNullable().equals(SparkSchemas.toSparkSchema(target.getSchema().getFields()))) {
+    if (DataType$.MODULE$.equalsIgnoreCompatibleNullability(
+        input, SparkSchemas.toSparkSchema(target.getSchema().getFields()))) {
       return List.of();
     }
     Seq<Attribute> attributes = createAttributes(input);
@@ -65,6 +100,37 @@ public final class InputColumns {
             column ->
                 BindReferences.bindReference(
                     (Expression) column, package$.MODULE$.AttributeSeq(attributes), false))
+        .toList();
+  }
+
+  /**
+   * Returns {@code conversion}, extended so that it fails on a row outside {@code replaceWhere}.
+   */
+  static List<Expression> addCheck(
+      List<Expression> conversion, Optional<RowCondition> replaceWhere) {
+    if (replaceWhere.isEmpty()) {
+      return conversion;
+    }
+    RowCondition condition = replaceWhere.get();
+    List<Expression> columns =
+        new ArrayList<>(conversion.isEmpty() ? createReferences(condition.schema()) : conversion);
+    String message = "A written row does not match replaceWhere " + condition.expression().sql();
+    Expression error =
+        new Cast(
+            new RaiseError(Literal.create(message, DataTypes.StringType)),
+            columns.get(0).dataType(),
+            scala.Option.empty());
+    columns.set(0, new If(condition.applyToColumns(columns), columns.get(0), error));
+    return columns;
+  }
+
+  /** Returns a reference to each column of a row that starts with the table's columns. */
+  static List<Expression> createReferences(Schema schema) {
+    List<Field> fields = schema.getFields();
+    return IntStream.range(0, fields.size())
+        .<Expression>mapToObj(
+            index ->
+                new BoundReference(index, SparkSchemas.toSparkType(fields.get(index).type()), true))
         .toList();
   }
 

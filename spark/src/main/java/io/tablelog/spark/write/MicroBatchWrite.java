@@ -81,7 +81,8 @@ final class MicroBatchWrite implements StreamingWrite {
     var conversion = InputColumns.createConversion(target, info.schema());
     StartedWrite write = callInterruptibly(this::startWrite);
     started = write;
-    return new TaskWriterFactory(target.getFiles(), write.commit().getFileAllocator(), conversion);
+    return new TaskWriterFactory(
+        target.getFiles(), write.commit().getFileAllocator(), FileLimits.DEFAULT, conversion);
   }
 
   private StartedWrite startWrite() {
@@ -113,7 +114,7 @@ final class MicroBatchWrite implements StreamingWrite {
     checkWrittenColumns(Interrupts.awaitResult(write.head()).getDefinition().getSchema());
     return write
         .commit()
-        .commitFiles(TablelogWrite.collectFiles(messages), Optional.of(run.getBatchId(query)));
+        .commitFiles(PartitionedWrite.collectFiles(messages), Optional.of(run.getBatchId(query)));
   }
 
   private void checkWrittenColumns(Schema current) {

@@ -7,6 +7,7 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.spark.read.FileScan;
+import io.tablelog.spark.read.MaterializedQuery;
 import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
@@ -96,6 +97,9 @@ public final class ReadSet {
           } else if (node instanceof DataSourceV2Relation relation
               && relation.table() instanceof VersionedTable table) {
             addRead(table.getTableVersion(), Predicates.alwaysTrue());
+          } else if (node instanceof DataSourceV2Relation relation
+              && relation.table() instanceof MaterializedQuery source) {
+            addPlan(source.getPlan());
           } else if (node instanceof InMemoryRelation cached) {
             addPlan(cached.cacheBuilder().logicalPlan());
           }

@@ -1,9 +1,6 @@
 package io.tablelog.spark.write;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.tablelog.client.Transaction;
-import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -22,10 +19,20 @@ interface Replacement {
   /** Returns a predicate that covers the files, as far as they are known before the write. */
   Predicate getScope();
 
+  /** Runs after the commit has begun, and before the write's query. */
+  default void prepareQuery() {}
+
+  /**
+   * Writes the rows of the removed files that must stay. It is called before {@link #findFiles}.
+   */
+  default List<DataFile> copySurvivingRows(RowJobs jobs) {
+    return List.of();
+  }
+
   /** Returns the files to remove, and records the reads that determine them. */
   List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles);
 
-  /** The rows that match a predicate, which must select whole files. */
+  /** The rows that match a predicate that selects whole files. */
   record MatchingFiles(Predicate predicate) implements Replacement {
     @Override
     public Predicate getScope() {
@@ -34,16 +41,7 @@ interface Replacement {
 
     @Override
     public List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles) {
-      BoundPredicate bound = predicate.bindToSchema(transaction.getDefinition().getSchema());
-      List<DataFile> files = transaction.scanFiles(predicate);
-      for (DataFile file : files) {
-        checkArgument(
-            bound.mustMatch(file),
-            "Cannot overwrite the rows that match %s: file %s may also hold other rows; use a condition on partition columns, or MERGE",
-            predicate,
-            file.getPath());
-      }
-      return files;
+      return transaction.scanFiles(predicate);
     }
   }
 
@@ -81,6 +79,11 @@ interface Replacement {
 
   /** The files whose rows a row-level operation has copied. */
   record ScannedFiles(RewriteScan scan) implements Replacement {
+    @Override
+    public void prepareQuery() {
+      CopyOnWriteOperation.prepareSources(scan);
+    }
+
     @Override
     public void addReads(ReadSet reads) {
       reads.addRead(scan.getVersion(), scan.getPredicate());

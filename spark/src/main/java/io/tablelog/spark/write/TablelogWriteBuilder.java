@@ -1,8 +1,12 @@
 package io.tablelog.spark.write;
 
-import io.tablelog.spark.convert.SparkPredicates;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.spark.convert.RowCondition;
+import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsDynamicOverwrite;
@@ -14,7 +18,8 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 public final class TablelogWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite {
   private final TableVersion target;
   private final LogicalWriteInfo info;
-  private Optional<Replacement> replacement = Optional.empty();
+  private String operation = "append";
+  private Supplier<Optional<Replacement>> findReplacement = Optional::empty;
 
   public TablelogWriteBuilder(TableVersion target, LogicalWriteInfo info) {
     this.target = target;
@@ -22,28 +27,38 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
   }
 
   @Override
-  public boolean canOverwrite(Predicate[] conjuncts) {
-    return SparkPredicates.convertExactly(target.getSchema(), conjuncts).isPresent();
+  public WriteBuilder truncate() {
+    return setReplacement(() -> new Replacement.MatchingFiles(Predicates.alwaysTrue()));
   }
 
+  /**
+   * Rows cannot be tested against {@code conjuncts}, so the condition is taken from the statement.
+   */
   @Override
   public WriteBuilder overwrite(Predicate[] conjuncts) {
-    replacement =
-        Optional.of(
-            new Replacement.MatchingFiles(
-                SparkPredicates.convertExactly(target.getSchema(), conjuncts).orElseThrow()));
-    return this;
+    return setReplacement(
+        () -> {
+          var statement =
+              (OverwriteByExpression)
+                  DriverResources.getCurrent().findExecution().orElseThrow().optimizedPlan();
+          return Overwrites.replaceRows(
+              target, new RowCondition(target.getSchema(), statement.deleteExpr()));
+        });
   }
 
   @Override
   public WriteBuilder overwriteDynamicPartitions() {
-    replacement = Optional.of(new Replacement.WrittenPartitions());
+    return setReplacement(Replacement.WrittenPartitions::new);
+  }
+
+  private WriteBuilder setReplacement(Supplier<Replacement> replacement) {
+    operation = "overwrite";
+    findReplacement = () -> Optional.of(replacement.get());
     return this;
   }
 
   @Override
   public Write build() {
-    return new TablelogWrite(
-        target, info, replacement.isPresent() ? "overwrite" : "append", () -> replacement);
+    return new TablelogWrite(target, info, operation, findReplacement);
   }
 }

@@ -28,13 +28,14 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** Writes the rows of one task attempt, which are sorted by partition, to paths of its own. */
 public final class TaskWriter implements DataWriter<InternalRow> {
-  private static final long TARGET_FILE_BYTES = 256L << 20;
 
   private final List<Field> partitionFields;
   private final List<Expression> partitionColumns = new ArrayList<>();
   private final @Nullable UnsafeProjection conversion;
   private final @Nullable UnsafeProjection partitionProjection;
   private final PartitionedWriter<InternalRow> files;
+  private final long maxRowCount;
+  private long rowCount;
   private @Nullable UnsafeRow partitionRow;
   private Partition partition = Partition.EMPTY;
 
@@ -62,7 +63,10 @@ public final class TaskWriter implements DataWriter<InternalRow> {
             factory.allocator()::allocatePath,
             () -> new InternalRowWriteSupport(definition.getSchema()),
             new PartitionedWriter.Limits(
-                Path.of(Utils.getLocalDir(SparkEnv.get().conf())), 1, TARGET_FILE_BYTES));
+                Path.of(Utils.getLocalDir(SparkEnv.get().conf())),
+                1,
+                factory.limits().targetByteCount()));
+    maxRowCount = factory.limits().maxRowCount();
   }
 
   private static @Nullable UnsafeProjection createProjection(List<Expression> expressions) {
@@ -78,6 +82,7 @@ public final class TaskWriter implements DataWriter<InternalRow> {
       UnsafeRow values = partitionProjection.apply(row);
       if (!values.equals(partitionRow)) {
         partitionRow = values.copy();
+        rowCount = 0;
         partition = Partition.EMPTY;
         for (int index = 0; index < partitionFields.size(); index++) {
           Field field = partitionFields.get(index);
@@ -89,6 +94,10 @@ public final class TaskWriter implements DataWriter<InternalRow> {
       }
     }
     files.writeRow(partition, row);
+    if (++rowCount == maxRowCount) {
+      files.finishOpenFiles();
+      rowCount = 0;
+    }
   }
 
   @Override

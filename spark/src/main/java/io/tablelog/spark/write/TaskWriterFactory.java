@@ -15,7 +15,7 @@ import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory
  * @param conversion computes the table's columns from an input row; empty if the row has them
  */
 public record TaskWriterFactory(
-    TableFiles table, FileAllocator allocator, List<Expression> conversion)
+    TableFiles table, FileAllocator allocator, FileLimits limits, List<Expression> conversion)
     implements DataWriterFactory, StreamingDataWriterFactory {
   @Override
   public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {

@@ -1,4 +1,4 @@
-package io.tablelog.spark.procedure;
+package io.tablelog.spark.write;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,25 +7,24 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.PeekingIterator;
-import io.tablelog.client.Transaction;
+import io.tablelog.client.FileAllocator;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.rewrite.FileRewrite;
-import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.read.FileTaskTable;
+import io.tablelog.spark.session.TableFiles;
 import io.tablelog.spark.session.TableVersion;
-import io.tablelog.spark.write.TaskWriterFactory;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -36,9 +35,12 @@ import scala.Option;
  * Runs Spark jobs that read a transaction's files and write new ones, without adding them. Columns
  * are named by a prefix and their position, so that no table column needs quoting or can collide.
  */
-final class RowJobs {
+public final class RowJobs {
   /** The index of the group of files that a row came from. */
-  static final String GROUP = "group";
+  public static final String GROUP = "group";
+
+  /** The size of the files that one task rewrites together. */
+  public static final long MAX_GROUP_BYTES = 128L << 20;
 
   private final TableVersion version;
   private final TaskWriterFactory writers;
@@ -46,57 +48,50 @@ final class RowJobs {
 
   private record GroupFiles(int group, List<DataFile> files) implements Serializable {}
 
-  RowJobs(TableVersion head, Transaction transaction) {
-    this.version = head.travelTo(transaction.getSnapshot());
+  public RowJobs(TableVersion version, FileAllocator allocator, FileLimits limits) {
+    this.version = version;
     this.fields = version.getSchema().getFields();
     // The writers omit the group, which follows the table's columns.
-    List<Expression> tableColumns =
-        IntStream.range(0, fields.size())
-            .<Expression>mapToObj(
-                index ->
-                    new BoundReference(
-                        index, SparkSchemas.toSparkType(fields.get(index).type()), true))
-            .toList();
-    this.writers =
-        new TaskWriterFactory(version.getFiles(), transaction.getFileAllocator(), tableColumns);
+    List<Expression> tableColumns = InputColumns.createReferences(version.getSchema());
+    this.writers = new TaskWriterFactory(version.getFiles(), allocator, limits, tableColumns);
   }
 
-  TableVersion getVersion() {
+  public TableVersion getVersion() {
     return version;
   }
 
-  Column getColumn(String prefix, Field field) {
+  public Column getColumn(String prefix, Field field) {
     return functions.col(prefix + fields.indexOf(field));
   }
 
   /** Returns the column with the location of a row's file. */
-  Column getFileColumn(String prefix) {
+  public Column getFileColumn(String prefix) {
     return functions.col(prefix + fields.size());
   }
 
-  Column[] getColumns(String prefix, List<Field> selected) {
+  public Column[] getColumns(String prefix, List<Field> selected) {
     return selected.stream().map(field -> getColumn(prefix, field)).toArray(Column[]::new);
   }
 
-  static Dataset<Row> renameColumns(Dataset<Row> rows, String prefix) {
+  public static Dataset<Row> renameColumns(Dataset<Row> rows, String prefix) {
     return rows.toDF(
         IntStream.range(0, rows.schema().size())
             .mapToObj(index -> prefix + index)
             .toArray(String[]::new));
   }
 
-  Dataset<Row> readFiles(List<DataFile> files, String prefix) {
+  public Dataset<Row> readFiles(List<DataFile> files, String prefix) {
     return renameColumns(FileTaskTable.readFiles(version, files), prefix);
   }
 
   /** Reads each group in one task, and adds the column {@link #GROUP}. */
-  Dataset<Row> readGroups(List<List<DataFile>> groups, String prefix) {
+  public Dataset<Row> readGroups(List<List<DataFile>> groups, String prefix) {
     return renameColumns(FileTaskTable.readGroups(version, groups), prefix)
         .withColumn(GROUP, functions.spark_partition_id());
   }
 
   /** Copies the rows of each group, whose files are in one partition. */
-  List<FileRewrite> copyGroups(List<List<DataFile>> groups, List<String> sortColumns) {
+  public List<FileRewrite> copyGroups(List<List<DataFile>> groups, List<String> sortColumns) {
     Dataset<Row> rows = readGroups(groups, "c");
     if (!sortColumns.isEmpty()) {
       rows =
@@ -110,7 +105,8 @@ final class RowJobs {
    * Writes each group's rows to files of its own. Within a task, {@code rows} should be ordered by
    * group and partition; otherwise there are more files.
    */
-  List<FileRewrite> writeGroups(List<List<DataFile>> groups, Dataset<Row> rows, String prefix) {
+  public List<FileRewrite> writeGroups(
+      List<List<DataFile>> groups, Dataset<Row> rows, String prefix) {
     QueryExecution query =
         rows.select(ObjectArrays.concat(getColumns(prefix, fields), functions.col(GROUP)))
             .queryExecution();
@@ -149,5 +145,14 @@ final class RowJobs {
       }
     }
     return written;
+  }
+
+  /** Returns those of {@code files} that have one of the values of {@link #getFileColumn}. */
+  public List<DataFile> selectFiles(List<DataFile> files, List<String> locations) {
+    TableFiles table = version.getFiles();
+    Set<String> selected = Set.copyOf(locations);
+    return files.stream()
+        .filter(file -> selected.contains(table.getLocation(file.getPath())))
+        .toList();
   }
 }

@@ -1,0 +1,171 @@
+package io.tablelog.spark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.spark.read.ReadOptions;
+import io.tablelog.spark.session.SparkVersions;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.SupportsCatalogOptions;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.sources.DataSourceRegister;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * The data source {@code format("tablelog")}. Its path is the name or the location of a table in a
+ * configured catalog, which supplies the servers and credentials. Spark instantiates every
+ * registered data source whenever it looks one up, so this class must also load on unsupported
+ * versions.
+ */
+public final class TablelogFormat implements DataSourceRegister, SupportsCatalogOptions {
+  private static final Pattern CATALOG_SETTING = Pattern.compile("spark\\.sql\\.catalog\\.([^.]+)");
+
+  /** A table's name in a Spark session. */
+  private record QualifiedName(String catalog, Identifier identifier) {}
+
+  @Override
+  public String shortName() {
+    return TableDefinitions.PROVIDER;
+  }
+
+  @Override
+  public String extractCatalog(CaseInsensitiveStringMap options) {
+    return resolveOptions(options).catalog();
+  }
+
+  @Override
+  public Identifier extractIdentifier(CaseInsensitiveStringMap options) {
+    return resolveOptions(options).identifier();
+  }
+
+  @Override
+  public Optional<String> extractTimeTravelVersion(CaseInsensitiveStringMap options) {
+    return Optional.ofNullable(options.get(ReadOptions.getVersionKey()));
+  }
+
+  @Override
+  public Optional<String> extractTimeTravelTimestamp(CaseInsensitiveStringMap options) {
+    return Optional.ofNullable(options.get(ReadOptions.getTimestampKey()));
+  }
+
+  @Override
+  public StructType inferSchema(CaseInsensitiveStringMap options) {
+    return CatalogV2Util.v2ColumnsToStructType(loadTable(options).columns());
+  }
+
+  @Override
+  public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> options) {
+    return loadTable(new CaseInsensitiveStringMap(options));
+  }
+
+  private Table loadTable(CaseInsensitiveStringMap options) {
+    Identifier identifier = extractIdentifier(options);
+    try {
+      return CatalogV2Util.getTableProviderCatalog(
+              this, SparkSession.active().sessionState().catalogManager(), options)
+          .loadTable(identifier);
+    } catch (NoSuchTableException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private static QualifiedName resolveOptions(CaseInsensitiveStringMap options) {
+    SparkVersions.checkSupported();
+    String path = options.get("path");
+    checkArgument(path != null, "The format tablelog requires exactly one table name or location");
+    return resolvePath(path);
+  }
+
+  /**
+   * Checks that {@code path} means the table CATALOG.default.TABLE, because otherwise it would be
+   * ignored.
+   */
+  static void checkPath(@Nullable String path, String tableName) {
+    if (path != null) {
+      QualifiedName name = resolvePath(path);
+      checkArgument(
+          tableName.equals(name.catalog() + "." + name.identifier()),
+          "The path %s is not the location of table %s",
+          path,
+          tableName);
+    }
+  }
+
+  private static QualifiedName resolvePath(String path) {
+    return path.contains("/") ? resolveLocation(qualifyLocation(path)) : resolveName(path);
+  }
+
+  private static QualifiedName resolveName(String text) {
+    List<String> parts =
+        new ArrayList<>(CollectionConverters.asJava(UnresolvedAttribute.parseAttributeName(text)));
+    String table = parts.remove(parts.size() - 1);
+    Set<String> catalogs = findWarehouses().keySet();
+    String catalog =
+        !parts.isEmpty() && catalogs.contains(parts.get(0))
+            ? parts.remove(0)
+            : SparkSession.active().catalog().currentCatalog();
+    checkArgument(
+        catalogs.contains(catalog),
+        "Table %s is in none of the Tablelog catalogs %s",
+        text,
+        catalogs);
+    if (parts.isEmpty()) {
+      parts.add(TablelogCatalog.NAMESPACE);
+    }
+    return new QualifiedName(catalog, Identifier.of(parts.toArray(String[]::new), table));
+  }
+
+  private static QualifiedName resolveLocation(Path location) {
+    String catalog =
+        findWarehouses().entrySet().stream()
+            .filter(entry -> entry.getValue().equals(location.getParent()))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "Location %s is in no Tablelog catalog; name the table as CATALOG.default.TABLE, or configure a catalog with warehouse=%s"
+                            .formatted(location, location.getParent())));
+    return new QualifiedName(
+        catalog, Identifier.of(new String[] {TablelogCatalog.NAMESPACE}, location.getName()));
+  }
+
+  /** Returns the warehouses of the session's Tablelog catalogs, by catalog name. */
+  private static Map<String, Path> findWarehouses() {
+    Map<String, String> settings = CollectionConverters.asJava(SQLConf.get().getAllConfs());
+    Map<String, Path> warehouses = new TreeMap<>();
+    settings.forEach(
+        (key, value) -> {
+          Matcher catalog = CATALOG_SETTING.matcher(key);
+          String warehouse = settings.get(key + ".warehouse");
+          if (catalog.matches()
+              && value.equals(TablelogCatalog.class.getName())
+              && warehouse != null) {
+            warehouses.put(catalog.group(1), qualifyLocation(warehouse));
+          }
+        });
+    return warehouses;
+  }
+
+  private static Path qualifyLocation(String location) {
+    return new Path(new Path(new File("").toURI()), location);
+  }
+}

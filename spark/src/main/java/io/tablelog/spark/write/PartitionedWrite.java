@@ -1,0 +1,90 @@
+package io.tablelog.spark.write;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.spark.sql.connector.distributions.Distribution;
+import org.apache.spark.sql.connector.distributions.Distributions;
+import org.apache.spark.sql.connector.expressions.Expressions;
+import org.apache.spark.sql.connector.expressions.FieldReference;
+import org.apache.spark.sql.connector.expressions.NamedReference;
+import org.apache.spark.sql.connector.expressions.SortDirection;
+import org.apache.spark.sql.connector.expressions.SortOrder;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
+import org.apache.spark.sql.connector.write.RequiresDistributionAndOrdering;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.types.StructType;
+
+/** A write whose input Spark groups and sorts by partition. */
+abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
+  private final NamedReference[] partitionColumns;
+
+  PartitionedWrite(TableDefinition definition, StructType input) {
+    this.partitionColumns =
+        definition.getPartitionFields().stream()
+            .flatMap(
+                field ->
+                    Arrays.stream(input.fieldNames())
+                        .filter(field.name()::equalsIgnoreCase)
+                        .limit(1))
+            .map(FieldReference::column)
+            .toArray(NamedReference[]::new);
+  }
+
+  /** Returns whether rows are shuffled by partition, which gives fewer files and adds a stage. */
+  abstract boolean shufflesRows();
+
+  @Override
+  public final Distribution requiredDistribution() {
+    return partitionColumns.length > 0 && shufflesRows()
+        ? Distributions.clustered(partitionColumns)
+        : Distributions.unspecified();
+  }
+
+  @Override
+  public boolean distributionStrictlyRequired() {
+    return false;
+  }
+
+  /** With sorted input a task has one open file, however many partitions it writes. */
+  @Override
+  public final SortOrder[] requiredOrdering() {
+    return Arrays.stream(partitionColumns)
+        .map(column -> Expressions.sort(column, SortDirection.ASCENDING))
+        .toArray(SortOrder[]::new);
+  }
+
+  static List<DataFile> collectFiles(WriterCommitMessage[] messages) {
+    return Arrays.stream(messages)
+        .flatMap(message -> ((TaskWriter.WrittenFiles) message).files().stream())
+        .toList();
+  }
+
+  /**
+   * Runs {@code writers}, and passes the files of one attempt of each task to {@code committer}.
+   */
+  record FileBatchWrite(TaskWriterFactory writers, Consumer<List<DataFile>> committer)
+      implements BatchWrite {
+    @Override
+    public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo physicalInfo) {
+      return writers;
+    }
+
+    @Override
+    public boolean useCommitCoordinator() {
+      return false;
+    }
+
+    @Override
+    public void commit(WriterCommitMessage[] messages) {
+      committer.accept(collectFiles(messages));
+    }
+
+    @Override
+    public void abort(WriterCommitMessage[] messages) {}
+  }
+}

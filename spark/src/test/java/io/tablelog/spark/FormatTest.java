@@ -1,0 +1,72 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormatTest extends SparkFixture {
+  @Test
+  void readsAndWritesByNameAndLocation() {
+    String location = directory.resolve("warehouse/t").toString();
+    runSql("RESET spark.sql.defaultCatalog");
+    spark.range(1).write().format("tablelog").save(location);
+    long firstVersion = getVersion("t");
+    spark.range(1, 2).write().format("tablelog").mode("append").save("lake.default.t");
+    spark.range(2, 3).write().format("tablelog").mode("append").saveAsTable("lake.default.t");
+    spark.range(3, 4).write().format("tablelog").mode("ignore").save("lake.t");
+
+    assertThat(formatRows(spark.read().format("tablelog").load("file://" + location + "/")))
+        .containsExactlyInAnyOrder("0", "1", "2");
+    assertThat(
+            formatRows(
+                spark.read().format("tablelog").option("versionAsOf", firstVersion).load(location)))
+        .containsExactly("0");
+    assertThat(formatRows(spark.read().option("versionAsOf", firstVersion).table("lake.default.t")))
+        .containsExactly("0");
+  }
+
+  @Test
+  void streamsFromOneTableToAnother() throws Exception {
+    runSql("CREATE TABLE t AS SELECT id FROM range(2)", "CREATE TABLE copy (id BIGINT)");
+    spark
+        .readStream()
+        .format("tablelog")
+        .load("t")
+        .writeStream()
+        .format("tablelog")
+        .option("checkpointLocation", directory.resolve("checkpoint").toString())
+        .trigger(Trigger.AvailableNow())
+        .start("copy")
+        .awaitTermination();
+    assertThat(queryRows("SELECT * FROM copy")).containsExactlyInAnyOrder("0", "1");
+  }
+
+  @Test
+  void refusesTablesOutsideItsCatalogs() {
+    assertThatThrownBy(() -> spark.range(1).write().format("tablelog").save(directory + "/other/t"))
+        .hasMessageContaining("configure a catalog with warehouse=");
+    assertThatThrownBy(() -> runSql("CREATE TABLE spark_catalog.default.t (id INT) USING tablelog"))
+        .hasMessageContaining("Tablelog catalog");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"snapshot-id", "branch", "readChangeFeed", "startingVersion", "version-as-of"})
+  void refusesAReadOptionThatItWouldIgnore(String key) {
+    runSql("CREATE TABLE t (id INT)");
+    assertThatThrownBy(() -> spark.read().option(key, "true").table("t").collectAsList())
+        .hasMessageContaining(key);
+    assertThatThrownBy(() -> spark.read().option(key, "true").table("t").count())
+        .hasMessageContaining(key);
+    assertThatThrownBy(
+            () ->
+                queryRows(
+                    "SELECT * FROM t UNION ALL SELECT * FROM t WITH ('%s' = 'true')"
+                        .formatted(key)))
+        .hasMessageContaining(key);
+  }
+}

@@ -1,0 +1,141 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.core.file.DataFile;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.functions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteOptionsTest extends SparkFixture {
+  @BeforeEach
+  void createTable() {
+    runSql(
+        "CREATE TABLE t (id BIGINT, p STRING) USING tablelog PARTITIONED BY (p)",
+        "INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')");
+  }
+
+  private DataFrameWriter<Row> createWriter() {
+    return spark.sql("SELECT 9L AS id, 'a' AS p").write();
+  }
+
+  private void assertIds(String... expected) {
+    assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "replaceWhere, p = 'a'",
+    "partitionOverwriteMode, DYNAMIC",
+    "overwrite-mode, dynamic"
+  })
+  void overwritesOnlyWhatAnOptionSelects(String key, String value) {
+    createWriter().mode("overwrite").option(key, value).insertInto("t");
+    assertIds("2", "3", "9");
+    createWriter().mode("overwrite").option(key, value).partitionBy("p").saveAsTable("t");
+    assertIds("2", "3", "9");
+    createWriter().mode("overwrite").option(key, value).format("tablelog").save("t");
+    assertIds("2", "3", "9");
+  }
+
+  @Test
+  void replacesRowsThatShareFilesWithOthers() throws Exception {
+    runSql("INSERT INTO t VALUES (4, 'b'), (5, 'b'), (NULL, 'b'), (6, 'b')");
+    createWriter()
+        .mode("overwrite")
+        .option("replaceWhere", "id % 2 BETWEEN 1 AND 1")
+        .insertInto("t");
+    assertIds("2", "4", "null", "6", "9");
+    spark.sql("SELECT 7L id, 'c' p").writeTo("t").overwrite(functions.expr("id > 4"));
+    assertIds("2", "4", "null", "7");
+    createWriter().mode("overwrite").option("replaceWhere", "id % 10 = 9").insertInto("t");
+    assertIds("2", "4", "null", "7", "9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "append, branch, audit, no branches",
+    "append, fs.s3a.secret.key, hunter2, fs.s3a.secret.key is not supported",
+    "append, compression, gzip, expected zstd",
+    "append, replaceWhere, p = 'a', requires the save mode overwrite",
+    "overwrite, replaceWhere, p = 'b', does not match replaceWhere",
+    "overwrite, replaceWhere, id = NULL, does not match replaceWhere",
+    "overwrite, replaceWhere, rand() < 0.5, must be deterministic",
+    "overwrite, replaceWher, p = 'a', replaceWher is not supported",
+    "overwrite, partitionOverwriteMode, dinamic, expected static or dynamic"
+  })
+  void refusesWhatItCannotHonour(String mode, String key, String value, String expectedMessage) {
+    assertThatThrownBy(() -> createWriter().mode(mode).option(key, value).insertInto("t"))
+        .hasStackTraceContaining(expectedMessage)
+        .hasMessageNotContaining("hunter2");
+    assertIds("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t VALUES (9, 'a')", "DELETE FROM t", "UPDATE t SET id = 0"})
+  void refusesWritesThatTheSessionExpectsToStayUnpublished(String statement) {
+    runSql("SET spark.wap.branch=audit");
+    assertThatThrownBy(() -> runSql(statement)).hasMessageContaining("spark.wap.branch");
+    assertIds("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "shuffle, true",
+    "replaceWhere, p = 'a'",
+    "replaceWhere, id > 4",
+    "overwrite-mode, dynamic"
+  })
+  void refusesAnOverwriteThatMissedAConcurrentAppend(String key, String value) {
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 'a')"));
+    DataFrameWriter<Row> writer =
+        spark.sql("SELECT run_hook(id), 'a' FROM range(9, 10)").write().mode("overwrite");
+    assertThatThrownBy(() -> writer.option(key, value).insertInto("t"))
+        .isInstanceOf(CommitConflictException.class);
+    assertIds("1", "2", "3", "5");
+  }
+
+  @Test
+  void mergesSchemasOnRequest() throws Exception {
+    Dataset<Row> rows = spark.sql("SELECT 'a' p, 9 id, named_struct('x', 1) s");
+    assertThatThrownBy(() -> rows.writeTo("t").append())
+        .hasMessageContaining("TOO_MANY_DATA_COLUMNS");
+    assertThatThrownBy(
+            () -> rows.writeTo("t").option("mergeSchema", true).option("branch", "b").append())
+        .hasMessageContaining("no branches");
+    assertThat(spark.table("t").columns()).hasSize(2);
+
+    rows.write().mode("append").option("mergeSchema", true).saveAsTable("t");
+    spark
+        .sql("SELECT 10 id, named_struct('x', 5000000000, 'y', 'b') s")
+        .writeTo("t")
+        .option("merge-schema", true)
+        .append();
+    runSql("SET spark.databricks.delta.schema.autoMerge.enabled=true");
+    spark.sql("SELECT 11 id, true flag").write().format("tablelog").mode("append").save("t");
+    assertThat(queryRows("SELECT id, s.x, s.y, flag FROM t WHERE id > 2"))
+        .containsExactlyInAnyOrder(
+            "3,null,null,null", "9,1,null,null", "10,5000000000,b,null", "11,null,null,true");
+  }
+
+  @Test
+  void limitsTheRowsOfAFile() {
+    spark
+        .sql("SELECT id, 'a' FROM range(5)")
+        .write()
+        .mode("overwrite")
+        .option("maxRecordsPerFile", 2)
+        .insertInto("t");
+    assertThat(listFiles("t"))
+        .extracting(DataFile::getRowCount)
+        .containsExactlyInAnyOrder(2L, 2L, 1L);
+  }
+}
