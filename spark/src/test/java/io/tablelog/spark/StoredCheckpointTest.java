@@ -1,0 +1,39 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.nio.file.Files;
+import org.apache.hadoop.fs.FileUtil;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Resumes the streams that {@link CheckpointFixture} ran on the first release. */
+class StoredCheckpointTest extends SparkFixture {
+  @ParameterizedTest
+  @CsvSource({"default_id, 1", "named, 0", "each_batch, 1"})
+  void replaysLastMicroBatchAsDuplicate(String sink, int lastEpoch) throws Exception {
+    CheckpointFixture streams = extractFixture();
+    Files.delete(directory.resolve(sink + "/commits/" + lastEpoch));
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    streams.runStream(sink, sink);
+    assertThat(queryRows("SELECT id FROM " + sink)).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"named", "each_batch"})
+  void resumesOnlyFromOriginalCheckpoint(String sink) throws Exception {
+    CheckpointFixture streams = extractFixture();
+    assertThatThrownBy(() -> streams.runStream(sink, "new"))
+        .hasStackTraceContaining("this query's checkpoint does not record it");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    streams.runStream(sink, sink);
+    assertThat(queryRows("SELECT id FROM " + sink)).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  private CheckpointFixture extractFixture() throws Exception {
+    FileUtil.unZip(new File("src/test/resources/fixtures/checkpoints-1.zip"), directory.toFile());
+    return new CheckpointFixture(spark, directory);
+  }
+}
