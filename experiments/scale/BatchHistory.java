@@ -20,6 +20,7 @@ import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.Checkpoint;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
@@ -111,7 +112,7 @@ public final class BatchHistory {
   /** Publishes a checkpoint, and deletes the objects that it replaces, as cleanup would later. */
   private void writeCheckpoint() {
     appendObject(List.of(LogRecord.newBuilder().setOpenLease(OpenLease.newBuilder().setTimeoutMs(600_000)).build()));
-    PartWriter writer = new PartWriter(parts, new Upload(state.getHeader().getLastLeaseId(), 1));
+    PartWriter writer = new PartWriter(parts, new Upload(LeaseIds.getLastId(state.getHeader()), 1));
     PublishCheckpoint publication = CheckpointWriter.writeCheckpoint(state, writer).join();
     appendObject(List.of(LogRecord.newBuilder().setPublishCheckpoint(publication).build()));
     Checkpoint checkpoint = loader.readCheckpoint(publication.getCheckpoint()).join().orElseThrow();

@@ -31,6 +31,7 @@ import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
+import io.tablelog.cli.table.UpgradeCommand;
 import io.tablelog.cli.table.VerifyCommand;
 import io.tablelog.core.unit.Units;
 import io.tablelog.simulator.StorageNodeCommand;
@@ -99,6 +100,7 @@ public final class Main implements Invocation {
           DropCommand.class,
           CompactCommand.class,
           CheckpointCommand.class,
+          UpgradeCommand.class,
           CleanupCommand.class,
           VerifyCommand.class,
           ServerCommand.class,

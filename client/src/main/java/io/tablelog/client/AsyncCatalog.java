@@ -81,7 +81,7 @@ public final class AsyncCatalog {
     this.settings = settings;
     this.readWindows =
         new ReadWindows(scheduler, settings.requestTimeout(), MAX_WAITING_READ_COUNT);
-    this.leases = new LeaseManager(settings.owner());
+    this.leases = new LeaseManager(settings.owner(), settings.holder());
   }
 
   public ObjectStore getObjectStore() {

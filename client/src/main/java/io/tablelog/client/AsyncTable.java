@@ -169,6 +169,10 @@ public final class AsyncTable {
         });
   }
 
+  public CompletableFuture<Boolean> upgradeFormat() {
+    return FormatUpgrade.upgradeTable(session);
+  }
+
   public CompletableFuture<List<LeaseInfo>> getLeases() {
     return session
         .sendRead(ReadRequest.newBuilder().setIncludesLeases(true))

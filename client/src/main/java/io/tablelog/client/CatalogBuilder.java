@@ -3,17 +3,20 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tablelog.core.lease.LeaseOwners;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.routing.RoutingSettings;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.TableService;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -152,9 +155,8 @@ public final class CatalogBuilder {
         owner == null
             ? System.getProperty("user.name") + ", pid " + ProcessHandle.current().pid()
             : owner;
-    ClientSettings settings =
-        new ClientSettings(
-            LeaseOwners.appendTokenSuffix(label, findToken()), leaseTimeout, requestTimeout);
+    LeaseHolder holder = LeaseHolders.describeToken(findToken()).setHost(readHostName()).build();
+    ClientSettings settings = new ClientSettings(label, holder, leaseTimeout, requestTimeout);
     ObjectStore store = openStore();
     if (servers.isEmpty()) {
       DirectModeWarmUp.startIfUseful(store.getLocation(""));
@@ -196,6 +198,15 @@ public final class CatalogBuilder {
       throw new IllegalArgumentException("A catalog needs a warehouse or an object store");
     }
     return ObjectStores.openStore(warehouse, environment);
+  }
+
+  /** Avoids {@code InetAddress.getLocalHost}, whose DNS lookup can block for seconds. */
+  private String readHostName() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException notLinux) {
+      return findVariable("HOSTNAME").orElse("");
+    }
   }
 
   private Optional<String> findToken() {

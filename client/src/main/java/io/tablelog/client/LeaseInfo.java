@@ -1,8 +1,11 @@
 package io.tablelog.client;
 
+import com.google.common.base.Enums;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.Reservation;
+import io.tablelog.core.state.LeaseHolders;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -11,6 +14,10 @@ import java.util.OptionalLong;
 /**
  * An open lease.
  *
+ * @param principal the caller that a server authenticated, or empty
+ * @param writerId that of the last commit of the lease's files; empty before it, and in format
+ *     version 1
+ * @param host the holder's machine; empty if unknown, as in format version 1
  * @param pinnedVersion cleanup retains this version and all later ones
  * @param marked whether a cleaner has started to expire the lease
  * @param declaredPredicate the rows that the holder intends to rewrite; compaction avoids them
@@ -19,17 +26,37 @@ import java.util.OptionalLong;
 public record LeaseInfo(
     long id,
     String owner,
+    Kind kind,
+    String principal,
+    String writerId,
+    String host,
     Duration timeout,
     Instant renewedAt,
     OptionalLong pinnedVersion,
     boolean marked,
     Optional<BoundPredicate> declaredPredicate,
     Optional<Instant> reservedUntil) {
+  /** What a lease is for. */
+  public enum Kind {
+    /** Format version 1 records only the kind of a checkpoint's lease. */
+    UNKNOWN,
+    APPEND,
+    TRANSACTION,
+    DURABLE,
+    CHECKPOINT,
+    EXPORT
+  }
+
   static LeaseInfo of(Lease lease) {
+    LeaseHolder holder = LeaseHolders.getHolder(lease);
     Reservation reservation = lease.getReservation();
     return new LeaseInfo(
         lease.getId(),
         lease.getOwner(),
+        Enums.getIfPresent(Kind.class, holder.getKind().name()).or(Kind.UNKNOWN),
+        holder.getPrincipal(),
+        holder.getWriterId(),
+        holder.getHost(),
         Duration.ofMillis(lease.getTimeoutMs()),
         Instant.ofEpochMilli(lease.getRenewedTimestampMs()),
         lease.hasPinnedVersion() ? OptionalLong.of(lease.getPinnedVersion()) : OptionalLong.empty(),

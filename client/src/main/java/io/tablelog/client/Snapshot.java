@@ -7,6 +7,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
@@ -74,6 +75,11 @@ public final class Snapshot {
 
   public long getByteCount() {
     return description.getByteCount();
+  }
+
+  /** Returns the format version that the table had when this snapshot was taken. */
+  public int getFormatVersion() {
+    return TableFormats.getVersion(description.getFormat());
   }
 
   /** Returns the newest log object that the responder had applied. */

@@ -250,6 +250,17 @@ public final class Table {
     return Blocking.awaitResult(catalog.getEngine(getName()).writeCheckpoint());
   }
 
+  /**
+   * Upgrades the table to format version 2, while jobs keep running. It rewrites nothing and cannot
+   * be undone. Afterwards, a release that implements only version 1 can merely describe the table
+   * and append to it, and only through a newer server.
+   *
+   * @return false if the table already had that version
+   */
+  public boolean upgradeFormat() {
+    return Blocking.awaitResult(table.upgradeFormat());
+  }
+
   /** Runs one cleanup pass, as {@link Catalog#cleanupTable} does. */
   public CleanupResult runCleanup(CleanupOptions options) {
     return catalog.cleanupTable(getName(), options);

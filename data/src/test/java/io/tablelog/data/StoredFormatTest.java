@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
@@ -15,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -54,11 +56,15 @@ final class StoredFormatTest extends WarehouseTest {
     }
 
     assertThat(records)
-        .extracting(LogRecord::getKindCase)
-        .containsAll(EnumSet.complementOf(EnumSet.of(LogRecord.KindCase.KIND_NOT_SET)));
+        .extracting(record -> record.getKindCase().getNumber())
+        .containsOnly(1, 2, 3, 4, 5, 6, 7, 8);
     assertThat(records)
         .extracting(record -> record.getEntry().getChangeCase())
-        .contains(Entry.ChangeCase.values());
+        .contains(
+            Entry.ChangeCase.DATA,
+            Entry.ChangeCase.CREATE,
+            Entry.ChangeCase.ALTER,
+            Entry.ChangeCase.DROP);
     assertThat(records)
         .extracting(record -> record.getEntry().getData().getKind())
         .containsAll(EnumSet.complementOf(EnumSet.of(DataChange.Kind.UNRECOGNIZED)));
@@ -102,7 +108,29 @@ final class StoredFormatTest extends WarehouseTest {
     engine.deleteRows(table, "id < 4").commitBatch(BatchId.of("delete", 2));
 
     assertThat(table.writeCheckpoint()).isTrue();
+    assertThat(table.getSnapshot().getFormatVersion()).isEqualTo(1);
     assertThat(readRows()).containsExactly("4 b 5.00 2027-01-04 2.0");
+    assertThat(table.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void upgradesAndRestoresAVersionFromBeforeTheUpgrade() {
+    Table table = catalog.loadTable(FormatFixture.TABLE);
+    List<String> originalRows = readRows();
+    long originalVersion = table.getSnapshot().getVersion();
+
+    assertThat(table.upgradeFormat()).isTrue();
+    assertThat(table.upgradeFormat()).isFalse();
+    assertThat(table.getSnapshot().getFormatVersion()).isEqualTo(2);
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(originalVersion);
+
+    engine.deleteRows(table, "id < 4").commitBatch(BatchId.of("delete", 2));
+    assertThat(table.writeCheckpoint()).isTrue();
+    table.restoreVersion(originalVersion);
+    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true));
+
+    assertThat(readRows()).isEqualTo(originalRows);
+    assertThat(table.findBatch(BatchId.of("stream", 7)).orElseThrow().version()).isEqualTo(6);
     assertThat(table.verifyTable().problems()).isEmpty();
   }
 

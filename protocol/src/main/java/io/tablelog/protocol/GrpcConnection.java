@@ -17,6 +17,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -80,23 +81,38 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
 
   @Override
   public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-    return sendCall(commitChannel, TablesGrpc.getCommitMethod(), request, CALL_TIMEOUT);
+    return sendCall(
+        commitChannel,
+        TablesGrpc.getCommitMethod(),
+        request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
+        CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
     return sendCall(
-        chooseReadChannel(), TablesGrpc.getCheckConflictsMethod(), request, CALL_TIMEOUT);
+        chooseReadChannel(),
+        TablesGrpc.getCheckConflictsMethod(),
+        request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
+        CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-    return sendCall(chooseReadChannel(), TablesGrpc.getReadMethod(), request, CALL_TIMEOUT);
+    return sendCall(
+        chooseReadChannel(),
+        TablesGrpc.getReadMethod(),
+        request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
+        CALL_TIMEOUT);
   }
 
   @Override
   public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return sendCall(chooseReadChannel(), TablesGrpc.getReadChangesMethod(), request, CALL_TIMEOUT);
+    return sendCall(
+        chooseReadChannel(),
+        TablesGrpc.getReadChangesMethod(),
+        request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
+        CALL_TIMEOUT);
   }
 
   @Override

@@ -11,9 +11,9 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.lease.LeaseOwners;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
@@ -250,7 +250,7 @@ class SecurityTest extends ServerFixture {
 
   private static String formatGrant(String principal, String table, String right) {
     return "{\"principal\": \"%s\", \"token_sha256\": \"%s\", \"rights\": {\"%s\": \"%s\"}}"
-        .formatted(principal, LeaseOwners.hashToken(principal + "-secret"), table, right);
+        .formatted(principal, LeaseHolders.hashToken(principal + "-secret"), table, right);
   }
 
   private Catalog openAs(String principal) {

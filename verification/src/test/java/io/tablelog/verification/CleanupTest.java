@@ -197,7 +197,7 @@ class CleanupTest extends ScenarioTest {
     DataFile imported =
         appendAndClose("a").toBuilder().setPath("memory:///outside/f").setRowCount(0).build();
     List<String> keys =
-        List.of("outside/f", "t/data/1/notes.txt", "t/data/x/1/f", "t/metadata/1/f");
+        List.of("outside/f", "t/data/4771/notes.txt", "t/data/x/1/f", "t/metadata/4771/f");
     keys.forEach(key -> storage.objects.putObject(key, new byte[0]).join());
     CheckedTable table = openTable();
     loop.awaitResult(

@@ -1,5 +1,6 @@
 package io.tablelog.verification;
 
+import com.google.common.base.Suppliers;
 import io.tablelog.client.AsyncCatalog;
 import io.tablelog.client.ClientSettings;
 import io.tablelog.core.cleanup.Cleaner;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The storage, the servers and the clients of one table, and the model that checks them. */
 final class Cluster {
@@ -68,6 +70,11 @@ final class Cluster {
 
   /** Starts a client with empty caches. It commits directly if no server is in use or reachable. */
   Client startClient(String name, boolean usesServers) {
+    return startClient(name, usesServers, UnaryOperator.identity());
+  }
+
+  private Client startClient(
+      String name, boolean usesServers, UnaryOperator<TableService> decorator) {
     Node node = new Node(loop, name);
     EnginePool engines = createEngines(node, "");
     Supplier<TableService> services = () -> engines;
@@ -79,14 +86,20 @@ final class Cluster {
       services =
           new ServerRouter(node, connections, services, RoutingSettings.DEFAULT)::createService;
     }
+    Supplier<TableService> decorated = Suppliers.compose(decorator::apply, services::get);
     AsyncCatalog catalog =
         new AsyncCatalog(
             node,
             new StorageClient(storage, node),
-            services,
+            decorated,
             new ClientSettings(name, leaseTimeout, ClientSettings.DEFAULT_REQUEST_TIMEOUT),
             new PartCache(cacheByteCount, partByteCount));
-    return new Client(node, engines, services.get(), catalog);
+    return new Client(node, engines, decorated.get(), catalog);
+  }
+
+  /** Starts a client that declares only format version 1. */
+  Client startOldClient(String name, boolean usesServers) {
+    return startClient(name, usesServers, service -> new OldClientService(this, service));
   }
 
   private EnginePool createEngines(Node node, String address) {

@@ -38,6 +38,7 @@ final class Failures {
 
   private static boolean isDefect(Throwable failure) {
     return failure instanceof ServiceException service
+        && !OldClientService.isRejection(service)
         && (service.getCode() == ServiceException.Code.INTERNAL
             || service.getCode() == ServiceException.Code.INVALID_REQUEST);
   }

@@ -19,12 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Garbage that only a full sweep finds. The protection model checks every deletion. */
 class FullSweepTest extends ScenarioTest {
+  // The keys in these tests use 4771 and 2442, the ids of the first two leases of a new table.
+
   @Test
   void findsLateUploadsInTheWeeklyFullSweep() {
     appendAndClose("a");
     runCleanup(CleanupOptions.DEFAULT);
     List<String> lateKeys =
-        List.of("data/1/1/late.parquet", "data/1/2/late.parquet", "metadata/1/3/late");
+        List.of("data/4771/1/late.parquet", "data/4771/2/late.parquet", "metadata/4771/3/late");
     lateKeys.forEach(
         key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
     appendAndClose("a");
@@ -86,10 +88,10 @@ class FullSweepTest extends ScenarioTest {
     storage.clockOffset = Duration.ofDays(400);
     runCleanup(NO_RETENTION.withFullSweep(true));
     storage.clockOffset = Duration.ZERO;
-    storage.objects.putObject(StoredTable.PREFIX + "metadata/1/3/late", new byte[0]).join();
+    storage.objects.putObject(StoredTable.PREFIX + "metadata/4771/3/late", new byte[0]).join();
     appendAndClose("a");
 
-    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/1/3/late");
+    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/4771/3/late");
   }
 
   @Test
@@ -99,7 +101,7 @@ class FullSweepTest extends ScenarioTest {
     deleteRows("a");
     runCleanup(NO_RETENTION.withFullSweep(true));
     // The second key is beside a staged file list, which the first sweep found to be permanent.
-    List<String> lateKeys = List.of("metadata/1/9/late", "metadata/2/9/late");
+    List<String> lateKeys = List.of("metadata/4771/9/late", "metadata/2442/9/late");
     storage.clockOffset = Duration.ofDays(-400);
     lateKeys.forEach(
         key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());

@@ -37,6 +37,7 @@ final class Operations {
     FIND_BATCH(1),
     ALTER(1),
     CHECKPOINT(1),
+    UPGRADE(1),
     DROP(1),
     REPLACE(1);
 
@@ -84,7 +85,11 @@ final class Operations {
       case FIND_BATCH -> table.checkBatchLookup(batch);
       case ALTER -> alterTable();
       case CHECKPOINT -> table.client.getEngine().writeCheckpoint();
-      case REPLACE -> loop.drawChance(0.3) ? replaceTable(batch) : completedFuture(null);
+      case UPGRADE -> table.table.upgradeFormat();
+      case REPLACE ->
+          loop.drawChance(0.3)
+              ? table.table.upgradeFormat().thenCompose(unused -> replaceTable(batch))
+              : completedFuture(null);
       case DROP ->
           loop.drawChance(0.3)
               ? table.client.catalog().dropTable(Cluster.TABLE)

@@ -41,7 +41,7 @@ final class ProtectionModel {
 
   private List<String> checkpointKeys = List.of();
   private Retention retention = Retention.getDefaultInstance();
-  private long lastLeaseId;
+  private final Set<Long> openedLeaseIds = new HashSet<>();
   private long keptLeaseId;
 
   ProtectionModel(EventLoop loop, StoredTable stored, List<Version> versions) {
@@ -66,7 +66,11 @@ final class ProtectionModel {
   void applyRecord(long sequence, LogRecord record) {
     switch (record.getKindCase()) {
       case ENTRY -> applyEntry(record.getEntry());
-      case OPEN_LEASE -> openLease(record.getOpenLease());
+      case OPEN_LEASE -> openLease(record.getOpenLease(), openedLeaseIds.size() + 1L);
+      case OPEN_TYPED_LEASE ->
+          openLease(
+              record.getOpenTypedLease().getLease(),
+              computeScatteredId(openedLeaseIds.size() + 1L));
       case RENEW_LEASE -> renewLease(record.getRenewLease().getLeaseId());
       case CLOSE_LEASE -> closeLease(record.getCloseLease());
       case PUBLISH_CHECKPOINT -> publishCheckpoint(sequence, record.getPublishCheckpoint());
@@ -95,7 +99,7 @@ final class ProtectionModel {
       return "the protocol";
     }
     long leaseId = parseLeaseId(key);
-    if (leaseId > lastLeaseId || openLeases.containsKey(leaseId)) {
+    if (!openedLeaseIds.contains(leaseId) || openLeases.containsKey(leaseId)) {
       return "an open lease";
     }
     if (stagedKeys.contains(key)) {
@@ -132,14 +136,15 @@ final class ProtectionModel {
     }
   }
 
-  private void openLease(OpenLease open) {
+  private void openLease(OpenLease open, long leaseId) {
     Lease lease = new Lease();
     lease.timeoutNanos = Duration.ofMillis(open.getTimeoutMs()).toNanos();
     lease.renewedNanos = loop.getNanoTime();
     if (open.getPinsVersion()) {
       lease.pinnedVersion = versions.size() - 1L;
     }
-    openLeases.put(++lastLeaseId, lease);
+    loop.checkInvariant(openedLeaseIds.add(leaseId), "a lease id was reused", leaseId);
+    openLeases.put(leaseId, lease);
   }
 
   private void renewLease(long leaseId) {
@@ -189,6 +194,10 @@ final class ProtectionModel {
         "P5: a version was expired before the retention period",
         version);
     retention = decision;
+  }
+
+  private static long computeScatteredId(long ordinal) {
+    return Long.parseLong("%d%d".formatted(100 + (377 * ordinal) % 610, ordinal));
   }
 
   private static long parseLeaseId(String key) {

@@ -74,7 +74,7 @@ class RecoveryTest extends ScenarioTest {
             object -> object.addRecords(object.getRecords(0)),
             object -> object.setPreviousChecksum(1),
             object -> object.setAttemptId("another history"),
-            object -> object.addRequiredFeatures("future-feature"));
+            object -> object.addReaderFeatures("future-feature"));
     for (UnaryOperator<LogObject.Builder> edit : edits) {
       LogObject body = LogFile.decodeBytes(3, readLogBytes(3)).body();
       assertCorruptionIsReported(3, LogFile.encodeBody(edit.apply(body.toBuilder()).build()));

@@ -7,6 +7,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class ReferenceModel {
   private record BatchKey(long incarnation, String writerId, long batchNumber) {}
 
   final ProtectionModel protection;
+  final FormatModel format;
   private final EventLoop loop;
   private final StoredTable stored;
   private final List<Version> versions =
@@ -71,6 +73,7 @@ final class ReferenceModel {
     this.loop = loop;
     this.stored = new StoredTable(storage);
     this.protection = new ProtectionModel(loop, stored, versions);
+    this.format = new FormatModel(loop);
     storage.creationListener = this::handleCreation;
     storage.deletionListener = key -> protection.checkDeletion(StoredTable.removePrefix(key));
   }
@@ -138,13 +141,16 @@ final class ReferenceModel {
     loop.checkInvariant(
         key.equals(LogFile.getKey(++sequence)), "the log has a hole or a repeat", key);
     try {
-      for (LogRecord record : stored.readLogObject(sequence).body().getRecordsList()) {
+      LogObject object = stored.readLogObject(sequence).body();
+      for (LogRecord record : object.getRecordsList()) {
         loop.traceEvent(() -> "log " + sequence + ": " + StoredTable.describeRecord(record));
         if (record.hasEntry()) {
           applyEntry(record.getEntry());
         }
         protection.applyRecord(sequence, record);
+        format.applyRecord(record, getHead().number());
       }
+      format.checkObject(object);
     } catch (RuntimeException failure) {
       loop.reportViolation("P1: log object " + sequence + " names unreadable metadata", failure);
     }

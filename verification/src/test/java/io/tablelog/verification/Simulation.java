@@ -50,12 +50,18 @@ final class Simulation {
     for (int index = 0; index < settings.serverCount(); index++) {
       startServer("server-" + index);
     }
+    if (settings.oldClientRatio() > 0) {
+      createOldTable();
+    }
     for (int index = 0; index < settings.workerCount(); index++) {
       Worker.Job job = new Worker.Job("writer-" + index);
-      startClient(job.writerId, client -> new Worker(this, client, job)::runStep);
+      startClient(
+          job.writerId,
+          settings.oldClientRatio(),
+          client -> new Worker(this, client, job)::runStep);
     }
     for (int index = 0; index < settings.cleanerCount(); index++) {
-      startClient("cleaner-" + index, client -> () -> runCleanup(client));
+      startClient("cleaner-" + index, 0, client -> () -> runCleanup(client));
     }
     faults.startFaults();
     loop.advanceTime(settings.tick().multipliedBy(settings.tickCount()));
@@ -65,6 +71,9 @@ final class Simulation {
         () -> busyClients.stream().allMatch(Node::isCrashed),
         settings.tick().multipliedBy(25).plusMinutes(5));
     new FinalChecks(this, faults).runChecks();
+    if (settings.oldClientRatio() > 0) {
+      statistics.add(cluster.model.format.isUpgraded() ? "upgraded tables" : "version 1 tables");
+    }
     statistics.add("versions", (int) cluster.model.getHead().number());
     return this;
   }
@@ -92,12 +101,24 @@ final class Simulation {
     registerNode(cluster.startServer(address).node(), () -> startServer(address));
   }
 
+  private void createOldTable() {
+    Cluster.Client creator = cluster.startOldClient("creator", false);
+    loop.awaitResult(creator.catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+    creator.node().crashNode();
+  }
+
   private void startClient(
-      String name, Function<Cluster.Client, Supplier<CompletableFuture<Void>>> role) {
-    Cluster.Client client = cluster.startClient(name, !loop.drawChance(settings.directRatio()));
+      String name,
+      double oldClientRatio,
+      Function<Cluster.Client, Supplier<CompletableFuture<Void>>> role) {
+    boolean usesServers = !loop.drawChance(settings.directRatio());
+    Cluster.Client client =
+        loop.drawChance(oldClientRatio)
+            ? cluster.startOldClient(name, usesServers)
+            : cluster.startClient(name, usesServers);
     Node node = client.node();
     Supplier<CompletableFuture<Void>> step = role.apply(client);
-    registerNode(node, () -> startClient(name, role));
+    registerNode(node, () -> startClient(name, oldClientRatio, role));
     busyClients.add(node);
     Futures.observeOutcome(
         Futures.repeatStep(() -> waitForTick(node).thenCompose(unused -> runStep(step))),

@@ -12,6 +12,8 @@ import java.util.List;
  * @param tick the interval of the workers' aligned triggers, and the unit of all other durations
  * @param operations the operations to draw from, each repeated by its weight
  * @param directRatio the share of processes that do not use the servers
+ * @param oldClientRatio the share of workers of format version 1; if positive, one creates the
+ *     table
  * @param requestFaultRatio the share of storage and server requests that get a fault
  * @param stepFaultRatio the chance that a process pauses or crashes before any one task
  */
@@ -22,6 +24,7 @@ record SimulationSettings(
     int workerCount,
     int cleanerCount,
     double directRatio,
+    double oldClientRatio,
     Duration retention,
     List<Operations.Kind> operations,
     List<FaultInjector.Kind> faults,
@@ -45,6 +48,7 @@ record SimulationSettings(
         loop.random.nextInt(2, 6),
         loop.random.nextInt(1, 3),
         loop.drawElement(List.of(0.0, 0.0, 0.3)),
+        loop.drawElement(List.of(0.0, 0.3)),
         tick.multipliedBy(loop.drawElement(List.of(0L, 1L, 4L))),
         operations,
         List.of(FaultInjector.Kind.values()).stream()

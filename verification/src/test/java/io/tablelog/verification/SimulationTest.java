@@ -24,6 +24,8 @@ class SimulationTest {
         .contains(
             "deleted objects",
             "expired leases",
+            "upgraded tables",
+            "version 1 tables",
             "CommitConflictException",
             "CommitOutcomeUnknownException",
             "LeaseClosedException",

@@ -24,6 +24,7 @@ public final class DescribeCommand extends TableCommand {
   private record Result(
       String table,
       String location,
+      int formatVersion,
       long version,
       Instant timestamp,
       long oldestRetainedVersion,
@@ -46,6 +47,7 @@ public final class DescribeCommand extends TableCommand {
         new Result(
             table.getName(),
             table.getLocation(),
+            snapshot.getFormatVersion(),
             snapshot.getVersion(),
             snapshot.getTimestamp(),
             snapshot.getOldestRetainedVersion(),
@@ -72,6 +74,7 @@ public final class DescribeCommand extends TableCommand {
   private void printText(Result result) {
     printField("Table", result.table());
     printField("Location", result.location());
+    printField("Format", "version " + result.formatVersion());
     printField(
         "Version",
         "%d, committed %s; the oldest retained is %d"

@@ -4,6 +4,7 @@ import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,6 +18,10 @@ public final class LeasesCommand extends TableCommand {
   private record LeaseView(
       long id,
       String owner,
+      String kind,
+      String principal,
+      String writerId,
+      String host,
       long timeoutMs,
       Instant renewedAt,
       @Nullable Long pinnedVersion,
@@ -28,11 +33,25 @@ public final class LeasesCommand extends TableCommand {
     printItems(
         table.getLeases().stream().map(LeasesCommand::describeLease).iterator(),
         List.of(
-            "id", "owner", "timeout", "renewed_at", "pinned_version", "state", "reserved_until"),
+            "id",
+            "owner",
+            "kind",
+            "principal",
+            "writer_id",
+            "host",
+            "timeout",
+            "renewed_at",
+            "pinned_version",
+            "state",
+            "reserved_until"),
         lease ->
             List.of(
                 lease.id(),
                 lease.owner(),
+                lease.kind(),
+                lease.principal(),
+                lease.writerId(),
+                lease.host(),
                 lease.timeoutMs() / 1000 + " s",
                 lease.renewedAt(),
                 Objects.requireNonNullElse(lease.pinnedVersion(), ""),
@@ -44,6 +63,10 @@ public final class LeasesCommand extends TableCommand {
     return new LeaseView(
         lease.id(),
         lease.owner(),
+        lease.kind().name().toLowerCase(Locale.ROOT),
+        lease.principal(),
+        lease.writerId(),
+        lease.host(),
         lease.timeout().toMillis(),
         lease.renewedAt(),
         lease.pinnedVersion().isPresent() ? Long.valueOf(lease.pinnedVersion().getAsLong()) : null,

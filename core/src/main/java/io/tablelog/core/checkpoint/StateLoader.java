@@ -180,10 +180,9 @@ public final class StateLoader {
     } catch (InvalidProtocolBufferException e) {
       return Optional.empty();
     }
-    long digest =
-        ControlState.restoreState(manifest.getHeader(), manifest.getLeasesList()).computeDigest();
+    ControlState state = ControlState.restoreState(manifest.getHeader(), manifest.getLeasesList());
     return manifest.getSequence() == file.getSequence()
-            && digest == file.body().getStateDigest()
+            && state.matchesDigests(file.body())
             && Manifests.hasMatchingDigests(manifest)
         ? Optional.of(manifest)
         : Optional.empty();

@@ -5,6 +5,8 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,11 @@ import java.util.concurrent.CompletableFuture;
  * @param assumedClosedLeases in a dry run, the open leases that would be closed; otherwise empty
  */
 record CleanupSnapshot(TableState state, Retention retention, List<Lease> assumedClosedLeases) {
+  CleanupSnapshot {
+    // An unknown writer feature may protect objects that this release would take for garbage.
+    TableFormats.requireWritable(state.getHeader().getFormat());
+  }
+
   static CompletableFuture<CleanupSnapshot> readHead(TableEngine engine) {
     return engine
         .confirmHead()
@@ -28,7 +35,7 @@ record CleanupSnapshot(TableState state, Retention retention, List<Lease> assume
   }
 
   boolean isClosed(long leaseId) {
-    return leaseId <= state.getHeader().getLastLeaseId()
+    return LeaseIds.wasOpened(state.getHeader(), leaseId)
         && (!state.getLeases().containsKey(leaseId)
             || assumedClosedLeases.stream().anyMatch(lease -> lease.getId() == leaseId));
   }

@@ -2,9 +2,12 @@ package io.tablelog.core.commit;
 
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.LeaseRestriction;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.StateTransition;
 
 /** Keeps a caller from renewing, releasing or committing files under another caller's lease. */
@@ -13,12 +16,12 @@ final class LeaseAccess {
 
   /**
    * Throws a {@link ServiceException} if {@code request} is restricted, and its record changes an
-   * open lease whose owner has none of the permitted suffixes.
+   * open lease of another principal.
    *
    * @param record the request's record, with the uploads that it consumes
    */
   static void checkAccess(CommitRequest request, LogRecord record, StateTransition state) {
-    if (request.getLeaseOwnerSuffixesCount() == 0) {
+    if (!request.hasLeaseRestriction()) {
       return;
     }
     DataChange change = record.getEntry().getData();
@@ -30,12 +33,29 @@ final class LeaseAccess {
 
   private static void checkLease(CommitRequest request, long leaseId, StateTransition state) {
     Lease lease = state.findLease(leaseId);
-    if (lease != null
-        && request.getLeaseOwnerSuffixesList().stream().noneMatch(lease.getOwner()::endsWith)) {
+    if (lease != null && !isAccessible(lease, request.getLeaseRestriction())) {
       throw new ServiceException(
           ServiceException.Code.PERMISSION_DENIED,
           "leaseId=%d belongs to \"%s\"; using another principal's lease needs the admin right"
               .formatted(leaseId, lease.getOwner()));
     }
+  }
+
+  private static boolean isAccessible(Lease lease, LeaseRestriction restriction) {
+    LeaseHolder holder = LeaseHolders.getHolder(lease);
+    if (!holder.getPrincipal().isEmpty() || holder.getTokenFingerprint().isEmpty()) {
+      return holder.getPrincipal().equals(restriction.getPrincipal());
+    }
+    // A lease opened in direct mode names only a token. Once that is rotated away, nothing records
+    // its principal, and the files of a durable lease must still be committed.
+    String principal =
+        restriction.getTokens().getPrincipalsByFingerprintMap().get(holder.getTokenFingerprint());
+    return principal == null ? mayBeDurable(lease) : principal.equals(restriction.getPrincipal());
+  }
+
+  private static boolean mayBeDurable(Lease lease) {
+    return lease.hasHolder()
+        ? lease.getHolder().getKind() == LeaseHolder.Kind.DURABLE
+        : !lease.hasPinnedVersion();
   }
 }

@@ -21,6 +21,7 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.Refusal.Reason;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import java.util.List;
@@ -66,7 +67,9 @@ final class RecordRules {
       case RETAIN -> checkRetention(record.getRetain(), state);
       case RECORD_CLEANUP ->
           checkProgress(record.getRecordCleanup(), state.getHeader(), headSequence);
-      case KEEP_LEASE, KIND_NOT_SET ->
+      case UPGRADE_FORMAT ->
+          FormatRules.checkUpgrade(record.getUpgradeFormat(), state.getHeader().getFormat());
+      case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "A request cannot have a record of kind=" + record.getKindCase());
     };
@@ -222,8 +225,7 @@ final class RecordRules {
   }
 
   private static Refusal refuseClosedLease(long leaseId, TableHeaderOrBuilder header) {
-    requireCondition(
-        leaseId > 0 && leaseId <= header.getLastLeaseId(), "leaseId=%d was never opened", leaseId);
+    requireCondition(LeaseIds.wasOpened(header, leaseId), "leaseId=%d was never opened", leaseId);
     return Refusals.createRefusal(
         Reason.LEASE_CLOSED,
         "leaseId=%d is closed, so cleanup may have deleted its files; write them again",

@@ -8,10 +8,13 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.TableFormat;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
@@ -21,6 +24,7 @@ final class RequestValidator {
   private static final int MAXIMUM_RECORD_BYTE_COUNT = 2 << 20;
   private static final long MAXIMUM_FILE_COUNT = 20_000_000;
   private static final int MAXIMUM_TEXT_LENGTH = 1024;
+  private static final int MAXIMUM_HOLDER_BYTE_COUNT = 8 << 10;
   private static final Duration MAXIMUM_LEASE_TIMEOUT = Duration.ofDays(90);
   private static final Duration MAXIMUM_RESERVATION = Duration.ofMinutes(2);
 
@@ -39,11 +43,12 @@ final class RequestValidator {
     }
     switch (record.getKindCase()) {
       case ENTRY -> validateEntry(record.getEntry());
-      case OPEN_LEASE -> validateOpenLease(record.getOpenLease());
+      case OPEN_LEASE -> validateOpenLease(record.getOpenLease(), request.getLeaseHolder());
       case RENEW_LEASE -> validateRenewal(record.getRenewLease());
       case PUBLISH_CHECKPOINT ->
           parseMetadataKey(record.getPublishCheckpoint().getCheckpoint().getManifest());
-      case KEEP_LEASE, KIND_NOT_SET ->
+      case UPGRADE_FORMAT -> validateFormat(record.getUpgradeFormat());
+      case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
           requireCondition(false, "The request has no record of a known kind");
       case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP -> {}
     }
@@ -138,7 +143,21 @@ final class RequestValidator {
     }
   }
 
-  private static void validateOpenLease(OpenLease open) {
+  private static void validateFormat(TableFormat format) {
+    requireCondition(
+        format.getVersion() >= 2 && TableFormats.canWrite(TableFormats.CAPABILITIES, format),
+        "This release cannot upgrade a table to formatVersion=%d with readerFeatures=%s and writerFeatures=%s",
+        format.getVersion(),
+        format.getReaderFeaturesList(),
+        format.getWriterFeaturesList());
+  }
+
+  private static void validateOpenLease(OpenLease open, LeaseHolder holder) {
+    requireCondition(
+        holder.getSerializedSize() <= MAXIMUM_HOLDER_BYTE_COUNT,
+        "The lease holder has %d bytes, but the limit is %d",
+        holder.getSerializedSize(),
+        MAXIMUM_HOLDER_BYTE_COUNT);
     validateLength("owner", open.getOwner());
     requireCondition(
         open.getTimeoutMs() > 0 && open.getTimeoutMs() <= MAXIMUM_LEASE_TIMEOUT.toMillis(),

@@ -8,12 +8,16 @@ import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
@@ -125,6 +129,7 @@ final class Round {
 
   private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
     try {
+      FormatRules.checkCommit(pending.request, transition.getHeader());
       LeaseAccess.checkAccess(pending.request, commit.record(), transition);
       Refusal refusal =
           RecordRules.checkRequest(pending.request, commit, transition, state.getSequence());
@@ -188,6 +193,16 @@ final class Round {
 
   /** Answers with the record that has the request's batch key, as a retry would be answered. */
   private Decision acceptRequest(CommitRequest request, LogRecord requested) {
+    if (FormatRules.startsWithUpgrade(request, transition.getHeader())) {
+      addRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT).build());
+    }
+    if (requested.hasOpenLease()) {
+      TableFormat format = transition.getHeader().getFormat();
+      addRecord(
+          LeaseHolders.createOpenRecord(
+              requested.getOpenLease(), request.getLeaseHolder(), format));
+      return new Decision.AcceptedControlRecord(LeaseIds.getLastId(transition.getHeader()));
+    }
     Decision answer = null;
     for (LogRecord record :
         CompoundCommits.listRecords(request, requested, transition.getHeader().getVersion())) {
@@ -205,8 +220,7 @@ final class Round {
       if (requested.getRenewLease().hasReservation()) {
         reservations.updateReservations(transition.getLeases());
       }
-      return new Decision.AcceptedControlRecord(
-          requested.hasOpenLease() ? transition.getHeader().getLastLeaseId() : 0);
+      return new Decision.AcceptedControlRecord(/* leaseId= */ 0);
     }
     Entry entry =
         requested.getEntry().toBuilder()

@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.DataChange;
@@ -38,6 +39,7 @@ final class ChangePage {
 
   static CompletableFuture<ChangesResponse> readPage(
       ChangesRequest request, TableState head, LogReader log) {
+    FormatRules.checkRead(request, head.getHeader().getFormat());
     long afterVersion = request.getAfterVersion();
     long throughVersion = request.getThroughVersion();
     if (afterVersion < 0 || afterVersion > throughVersion || throughVersion > head.getVersion()) {

@@ -8,6 +8,7 @@ import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PublishCheckpoint;
@@ -21,10 +22,13 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -34,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /** Decides when a table needs a checkpoint, and writes it beside the commit loop. Thread-safe. */
 final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
-  private static final String LEASE_OWNER = "checkpoint";
+
   private static final Duration DELAY_AFTER_FAILURE = Duration.ofSeconds(5);
   private static final Duration REPAIR_RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
@@ -92,7 +96,7 @@ final class Checkpointer {
     if (attempt.isDone()
         && scheduler.getNanoTime() - nextAttemptNanos >= 0
         && isDue(state)
-        && !hasEarlierWriter(state, Long.MAX_VALUE)) {
+        && findEarliestWriter(state).isEmpty()) {
       var unused = startCheckpoint(true);
     }
   }
@@ -152,19 +156,26 @@ final class Checkpointer {
 
   /** Returns whether another process seems to be writing a checkpoint under an older lease. */
   private boolean hasEarlierWriter(TableState state, long leaseId) {
-    for (Lease lease : state.getLeases().headMap(leaseId).values()) {
-      if (lease.getOwner().equals(LEASE_OWNER)
-          && state.getSequence() - lease.getRenewedSequence() < settings.checkpointObjectCount()) {
-        return true;
-      }
-    }
-    return false;
+    Lease ownLease = state.getLeases().get(leaseId);
+    return ownLease == null
+        || findEarliestWriter(state)
+            .filter(lease -> LeaseIds.OPENING_ORDER.compare(lease, ownLease) < 0)
+            .isPresent();
+  }
+
+  private Optional<Lease> findEarliestWriter(TableState state) {
+    return state.getLeases().values().stream()
+        .filter(
+            lease ->
+                state.getSequence() - lease.getRenewedSequence() < settings.checkpointObjectCount())
+        .filter(lease -> LeaseHolders.getHolder(lease).getKind() == LeaseHolder.Kind.CHECKPOINT)
+        .min(LeaseIds.OPENING_ORDER);
   }
 
   private CompletableFuture<Long> openLease() {
     OpenLease.Builder lease =
         OpenLease.newBuilder()
-            .setOwner(LEASE_OWNER)
+            .setOwner(LeaseHolders.CHECKPOINT_OWNER)
             .setTimeoutMs(settings.checkpointLeaseTimeout().toMillis());
     return committer
         .apply(LogRecord.newBuilder().setOpenLease(lease).build())

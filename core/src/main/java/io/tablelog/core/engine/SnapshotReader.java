@@ -3,16 +3,20 @@ package io.tablelog.core.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.VersionResolver;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import java.time.Duration;
@@ -190,13 +194,19 @@ final class SnapshotReader {
 
   private CompletableFuture<ReadResponse> addHeadFields(
       ReadRequest request, TableState state, ReadResponse.Builder response) {
+    TableFormat format = state.getHeader().getFormat();
+    FormatRules.checkRead(request, format);
     response
+        .setFormat(format.toBuilder().setVersion(TableFormats.getVersion(format)))
         .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
         .setCongested(response.getCongested() || planQueue.isCongested())
         .setLogSequence(state.getSequence())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
     if (request.getIncludesLeases()) {
-      response.clearLeases().addAllLeases(state.getLeases().values());
+      response
+          .clearLeases()
+          .addAllLeases(
+              state.getLeases().values().stream().sorted(LeaseIds.OPENING_ORDER).toList());
     }
     return BatchReader.addBatchFields(request, state, log, response)
         .thenApply(unused -> response.build());

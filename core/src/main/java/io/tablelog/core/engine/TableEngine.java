@@ -7,6 +7,7 @@ import io.tablelog.core.commit.CommitPreparer;
 import io.tablelog.core.commit.HistoryChecker;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
@@ -67,6 +68,7 @@ public final class TableEngine implements TableService {
   private final CommitLoop commitLoop;
   private final Checkpointer checkpointer;
   private final SnapshotReader reader;
+  private final String serverAddress;
   private final boolean server;
   private final long maximumQueuedByteCount;
   private final AtomicLong queuedByteCount = new AtomicLong();
@@ -90,7 +92,8 @@ public final class TableEngine implements TableService {
     reader =
         new SnapshotReader(
             follower, probe, versions, log, resources.planQueue(), resources.longScanQueue());
-    checkpointer = new Checkpointer(follower, log, loader, parts, settings, this::commitRecord);
+    checkpointer =
+        new Checkpointer(follower, log, loader, parts, settings, this::commitCheckpointRecord);
     commitLoop =
         new CommitLoop(
             store,
@@ -102,7 +105,8 @@ public final class TableEngine implements TableService {
             scheduler,
             settings.serverAddress(),
             checkpointer::handleCreation);
-    server = !settings.serverAddress().isEmpty();
+    serverAddress = settings.serverAddress();
+    server = !serverAddress.isEmpty();
     maximumQueuedByteCount = Math.max(MINIMUM_QUEUE_BYTE_COUNT, settings.cacheByteCount() / 4);
     lastUseNanos = scheduler.getNanoTime();
   }
@@ -259,9 +263,16 @@ public final class TableEngine implements TableService {
     return RefusalText.appendPartitions(refusal, follower.getState().getHeader());
   }
 
-  private CompletableFuture<CommitResponse> commitRecord(LogRecord record) {
+  private CompletableFuture<CommitResponse> commitCheckpointRecord(LogRecord record) {
     return commitLoop.submitCommit(
-        CommitRequest.newBuilder().setTable(name).setRecord(record).build());
+        CommitRequest.newBuilder()
+            .setTable(name)
+            .setRecord(record)
+            .setLeaseHolder(
+                LeaseHolder.newBuilder()
+                    .setKind(LeaseHolder.Kind.CHECKPOINT)
+                    .setHost(serverAddress))
+            .build());
   }
 
   /**
@@ -310,8 +321,11 @@ public final class TableEngine implements TableService {
     long fileCount =
         Ints.saturatedCast(change.getAdded().getFileCount())
             + (long) Ints.saturatedCast(change.getRemoved().getFileCount());
+    // All requests share one instance of the tokens.
+    int sharedByteCount = request.getLeaseRestriction().getSerializedSize();
     return BYTES_PER_REQUEST
         + request.getSerializedSize()
+        - sharedByteCount
         + BYTES_PER_CHANGED_FILE * Math.max(0, fileCount);
   }
 

@@ -3,7 +3,7 @@ package io.tablelog.core.lease;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.runtime.Futures;
 import java.time.Duration;
@@ -15,12 +15,14 @@ import java.util.concurrent.CompletableFuture;
 /** Opens the leases of one client, and releases those that remain when it closes. Thread-safe. */
 public final class LeaseManager {
   private final String owner;
+  private final LeaseHolder holder;
   private final Set<HeldLease> heldLeases = new LinkedHashSet<>();
   private boolean closed;
 
-  /** {@code owner} labels the leases for operators. */
-  public LeaseManager(String owner) {
+  /** {@code owner} labels the leases for operators, and {@code holder} identifies the client. */
+  public LeaseManager(String owner, LeaseHolder holder) {
     this.owner = owner;
+    this.holder = holder;
   }
 
   /**
@@ -42,7 +44,7 @@ public final class LeaseManager {
       open.setIncarnation(target.incarnation());
     }
     return target
-        .commitRecord(LogRecord.newBuilder().setOpenLease(open))
+        .openLease(open.build(), describeHolder(kind))
         .thenApply(accepted -> registerLease(new HeldLease(target, kind, timeout, accepted)));
   }
 
@@ -55,6 +57,17 @@ public final class LeaseManager {
     }
     return Futures.collectResults(remaining.stream().map(HeldLease::endLease).toList())
         .thenAccept(unused -> {});
+  }
+
+  private LeaseHolder describeHolder(HeldLease.Kind kind) {
+    return holder.toBuilder()
+        .setKind(
+            switch (kind) {
+              case SHARED -> LeaseHolder.Kind.APPEND;
+              case TRANSACTION -> LeaseHolder.Kind.TRANSACTION;
+              case DURABLE -> LeaseHolder.Kind.DURABLE;
+            })
+        .build();
   }
 
   private HeldLease registerLease(HeldLease lease) {

@@ -3,7 +3,9 @@ package io.tablelog.core.lease;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
@@ -37,9 +39,20 @@ public record LeaseTarget(
         alreadyClosed -> completedFuture(null));
   }
 
+  CompletableFuture<Accepted> openLease(OpenLease lease, LeaseHolder holder) {
+    return sendRequest(
+        CommitRequest.newBuilder()
+            .setRecord(LogRecord.newBuilder().setOpenLease(lease))
+            .setLeaseHolder(holder));
+  }
+
   CompletableFuture<Accepted> commitRecord(LogRecord.Builder record) {
+    return sendRequest(CommitRequest.newBuilder().setRecord(record));
+  }
+
+  private CompletableFuture<Accepted> sendRequest(CommitRequest.Builder request) {
     return service
-        .submitCommit(CommitRequest.newBuilder().setTable(table).setRecord(record).build())
+        .submitCommit(request.setTable(table).build())
         .thenApply(RefusalException::requireAccepted);
   }
 }

@@ -19,8 +19,6 @@ import java.util.List;
  * @param byteCount the size of the stored form
  */
 public record LogFile(LogObject body, long checksum, int byteCount) {
-  /** The format that this implementation reads and writes. */
-  public static final int FORMAT_VERSION = 1;
 
   private static final int MAGIC = 0x544c4f47; // "TLOG"
   private static final int CHECKSUM_OFFSET = 2 * Integer.BYTES;
@@ -39,7 +37,10 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ByteBuffer.wrap(bytes).putInt(MAGIC).putInt(FORMAT_VERSION).putLong(computeChecksum(bytes));
+    ByteBuffer.wrap(bytes)
+        .putInt(MAGIC)
+        .putInt(getFormatVersion(body))
+        .putLong(computeChecksum(bytes));
     return bytes;
   }
 
@@ -64,11 +65,12 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
       throw new CorruptLogException(sequence, "has no valid header");
     }
     int formatVersion = header.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    int maxFormatVersion = TableFormats.CAPABILITIES.getFormatVersion();
+    if (formatVersion < 1 || formatVersion > maxFormatVersion) {
       throw new CorruptLogException(
           sequence,
-          "has formatVersion=%d, but this release reads only %d; upgrade Tablelog"
-              .formatted(formatVersion, FORMAT_VERSION));
+          "has formatVersion=%d, but this release reads only 1 to %d; upgrade Tablelog"
+              .formatted(formatVersion, maxFormatVersion));
     }
     if (header.getLong() != computeChecksum(bytes)) {
       throw new CorruptLogException(sequence, "does not match its checksum");
@@ -79,9 +81,12 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     } catch (InvalidProtocolBufferException e) {
       throw new CorruptLogException(sequence, "cannot be parsed: " + e.getMessage());
     }
-    if (body.getRequiredFeaturesCount() > 0) {
+    if (getFormatVersion(body) != formatVersion) {
+      throw new CorruptLogException(sequence, "has another format version than its body");
+    }
+    if (!TableFormats.CAPABILITIES.getFeaturesList().containsAll(body.getReaderFeaturesList())) {
       throw new CorruptLogException(
-          sequence, "requires features=" + body.getRequiredFeaturesList() + "; upgrade Tablelog");
+          sequence, "requires features=" + body.getReaderFeaturesList() + "; upgrade Tablelog");
     }
     if (body.getSequence() != sequence) {
       throw new CorruptLogException(sequence, "holds sequence=" + body.getSequence());
@@ -99,6 +104,10 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
         .filter(LogRecord::hasEntry)
         .map(LogRecord::getEntry)
         .toList();
+  }
+
+  private static int getFormatVersion(LogObject body) {
+    return Math.max(1, body.getFormatVersion());
   }
 
   private static long computeChecksum(byte[] bytes) {

@@ -1,9 +1,9 @@
 package io.tablelog.core.state;
 
-import com.google.common.hash.Hashing;
-import com.google.protobuf.MessageLite;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.TableFormats;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.SortedMap;
@@ -13,13 +13,13 @@ import java.util.TreeMap;
 public final class ControlState {
   /** The state before the first log object. */
   public static final ControlState EMPTY =
-      new ControlState(TableHeader.getDefaultInstance(), new TreeMap<>(), 0);
+      new ControlState(TableHeader.getDefaultInstance(), new TreeMap<>(), StateDigest.ZERO);
 
   private final TableHeader header;
   private final SortedMap<Long, Lease> leases;
-  private final long leaseDigest;
+  private final StateDigest leaseDigest;
 
-  ControlState(TableHeader header, SortedMap<Long, Lease> leases, long leaseDigest) {
+  ControlState(TableHeader header, SortedMap<Long, Lease> leases, StateDigest leaseDigest) {
     this.header = header;
     this.leases = leases;
     this.leaseDigest = leaseDigest;
@@ -30,7 +30,11 @@ public final class ControlState {
     SortedMap<Long, Lease> leasesById = new TreeMap<>();
     leases.forEach(lease -> leasesById.put(lease.getId(), lease));
     return new ControlState(
-        header, leasesById, leases.stream().mapToLong(ControlState::hashMessage).sum());
+        header,
+        leasesById,
+        leases.stream()
+            .map(StateDigest::hashMessage)
+            .reduce(StateDigest.ZERO, StateDigest::addDigest));
   }
 
   public TableHeader getHeader() {
@@ -42,16 +46,23 @@ public final class ControlState {
     return Collections.unmodifiableSortedMap(leases);
   }
 
-  /** Returns the digest of all state. The header covers the files and the batches. */
-  public long computeDigest() {
-    return hashMessage(header) + leaseDigest;
+  /**
+   * Returns whether this is the state that {@code object} describes. A process that lacks a writer
+   * feature does not maintain that feature's state, and so cannot check it.
+   */
+  public boolean matchesDigests(LogObject object) {
+    StateDigest digest = computeDigest();
+    return digest.readerDigest() == object.getStateDigest()
+        && (digest.writerDigest() == object.getWriterStateDigest()
+            || !TableFormats.canWrite(TableFormats.CAPABILITIES, header.getFormat()));
   }
 
-  long getLeaseDigest() {
+  /** Returns the digests of all state. The header covers the files and the batches. */
+  public StateDigest computeDigest() {
+    return StateDigest.hashMessage(header).addDigest(leaseDigest);
+  }
+
+  StateDigest getLeaseDigest() {
     return leaseDigest;
-  }
-
-  static long hashMessage(MessageLite message) {
-    return Hashing.murmur3_128().hashBytes(message.toByteArray()).asLong();
   }
 }

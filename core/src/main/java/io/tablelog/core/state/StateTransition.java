@@ -1,5 +1,7 @@
 package io.tablelog.core.state;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterables;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CleanupProgress;
@@ -12,10 +14,12 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.TableFormats;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,7 +40,7 @@ public final class StateTransition {
   private final TableHeader.Builder header;
   private final SortedMap<Long, Lease> leases;
   private final List<Lease> closedLeases = new ArrayList<>();
-  private long leaseDigest;
+  private StateDigest leaseDigest;
   private long keptLeaseId;
 
   public StateTransition(ControlState before, long sequence, long timestampMs) {
@@ -66,7 +70,7 @@ public final class StateTransition {
       throw new CorruptLogException(body.getSequence(), "cannot be applied: " + e.getMessage());
     }
     ControlState after = transition.finishTransition();
-    if (after.computeDigest() != body.getStateDigest()) {
+    if (!after.matchesDigests(body)) {
       throw new CorruptLogException(body.getSequence(), "does not match its state digest");
     }
     return after;
@@ -90,7 +94,11 @@ public final class StateTransition {
   public void applyRecord(LogRecord record) {
     switch (record.getKindCase()) {
       case ENTRY -> applyEntry(record.getEntry());
-      case OPEN_LEASE -> openLease(record.getOpenLease());
+      case OPEN_LEASE -> putLease(createLease(record.getOpenLease()));
+      case OPEN_TYPED_LEASE ->
+          putLease(
+              createLease(record.getOpenTypedLease().getLease())
+                  .setHolder(record.getOpenTypedLease().getHolder()));
       case RENEW_LEASE -> renewLease(record.getRenewLease());
       case MARK_LEASE ->
           putLease(
@@ -101,7 +109,12 @@ public final class StateTransition {
       case KEEP_LEASE -> keptLeaseId = requireLease(record.getKeepLease().getLeaseId()).getId();
       case RETAIN -> header.setRetention(record.getRetain());
       case RECORD_CLEANUP -> recordCleanup(record.getRecordCleanup());
-      case KIND_NOT_SET -> throw new IllegalArgumentException("a record has an unknown kind");
+      case UPGRADE_FORMAT -> upgradeFormat(record.getUpgradeFormat());
+      // All reader features are known, so only a writer feature can define an unknown kind.
+      case KIND_NOT_SET ->
+          checkArgument(
+              !TableFormats.canWrite(TableFormats.CAPABILITIES, header.getFormat()),
+              "a record has an unknown kind");
     }
   }
 
@@ -110,17 +123,28 @@ public final class StateTransition {
     if (header.hasCheckpoint()) {
       object.setCheckpoint(header.getCheckpoint());
     }
+    StateDigest digest = finishTransition().computeDigest();
     return object
         .setSequence(sequence)
+        .setFormatVersion(header.getFormat().getVersion())
+        .addAllReaderFeatures(header.getFormat().getReaderFeaturesList())
         .setTimestampMs(timestampMs)
         .setVersion(header.getVersion())
-        .setStateDigest(finishTransition().computeDigest())
+        .setStateDigest(digest.readerDigest())
+        .setWriterStateDigest(digest.writerDigest())
         .addAllGarbageSequences(header.getGarbageSequencesList())
         .addAllClosedLeases(closedLeases);
   }
 
   private ControlState finishTransition() {
     return new ControlState(header.build(), leases, leaseDigest);
+  }
+
+  private void upgradeFormat(TableFormat format) {
+    if (!header.hasFormat()) {
+      header.setConsecutiveLeaseCount(header.getOpenedLeaseCount());
+    }
+    header.setFormat(TableFormats.mergeFormats(header.getFormat(), format));
   }
 
   private void applyEntry(Entry entry) {
@@ -130,7 +154,7 @@ public final class StateTransition {
     }
     TableVersion.applyToHeader(header, entry, timestampMs);
     if (entry.hasData()) {
-      applyDataChange(entry.getData());
+      applyDataChange(entry.getData(), entry.getBatch().getWriterId());
     } else if (entry.hasDrop()) {
       leases.keySet().stream().filter(id -> id != keptLeaseId).toList().forEach(this::closeLease);
       keptLeaseId = 0;
@@ -138,8 +162,8 @@ public final class StateTransition {
     }
   }
 
-  private void applyDataChange(DataChange change) {
-    change.getUploadsList().forEach(this::consumeUpload);
+  private void applyDataChange(DataChange change, String writerId) {
+    change.getUploadsList().forEach(upload -> consumeUpload(upload, writerId));
     if (change.getTransactionLeaseId() != 0) {
       closeLease(change.getTransactionLeaseId());
     }
@@ -154,10 +178,14 @@ public final class StateTransition {
     }
   }
 
-  private void consumeUpload(ConsumedUpload upload) {
+  private void consumeUpload(ConsumedUpload upload, String writerId) {
     Lease lease = requireLease(upload.getLeaseId());
+    Lease.Builder renewed = renewLease(lease);
+    if (lease.hasHolder()) {
+      renewed.getHolderBuilder().setWriterId(writerId);
+    }
     putLease(
-        renewLease(lease)
+        renewed
             .clearConsumedUploadRanges()
             .addAllConsumedUploadRanges(ConsumedUploads.addUpload(lease, upload.getNumber()))
             .setDataKeyDigest(lease.getDataKeyDigest() + upload.getDataKeyDigest())
@@ -166,17 +194,17 @@ public final class StateTransition {
             .setLastCommitSequence(sequence));
   }
 
-  private void openLease(OpenLease open) {
-    header.setLastLeaseId(header.getLastLeaseId() + 1);
+  private Lease.Builder createLease(OpenLease open) {
+    header.setOpenedLeaseCount(header.getOpenedLeaseCount() + 1);
     Lease.Builder lease =
         Lease.newBuilder()
-            .setId(header.getLastLeaseId())
+            .setId(LeaseIds.getLastId(header))
             .setOwner(open.getOwner())
             .setTimeoutMs(open.getTimeoutMs())
             .setOpenedSequence(sequence)
             .setRenewedSequence(sequence)
             .setRenewedTimestampMs(timestampMs);
-    putLease(open.getPinsVersion() ? lease.setPinnedVersion(header.getVersion()) : lease);
+    return open.getPinsVersion() ? lease.setPinnedVersion(header.getVersion()) : lease;
   }
 
   private void renewLease(RenewLease renewal) {
@@ -206,7 +234,7 @@ public final class StateTransition {
   private void closeLease(long leaseId) {
     Lease lease = requireLease(leaseId);
     leases.remove(leaseId);
-    leaseDigest -= ControlState.hashMessage(lease);
+    leaseDigest = leaseDigest.subtractDigest(StateDigest.hashMessage(lease));
     closedLeases.add(lease.toBuilder().clearDeclaredPredicate().clearReservation().build());
     addToGarbageChain();
   }
@@ -218,10 +246,8 @@ public final class StateTransition {
             .orElseThrow(
                 () -> new IllegalArgumentException("manifest key=" + key + " has no lease"));
     consumeUpload(
-        ConsumedUpload.newBuilder()
-            .setLeaseId(upload.leaseId())
-            .setNumber(upload.number())
-            .build());
+        ConsumedUpload.newBuilder().setLeaseId(upload.leaseId()).setNumber(upload.number()).build(),
+        /* writerId= */ "");
     closeLease(upload.leaseId());
     header.setCheckpoint(publication.getCheckpoint());
   }
@@ -263,8 +289,10 @@ public final class StateTransition {
   private void putLease(Lease.Builder builder) {
     Lease lease = builder.build();
     Lease replaced = leases.put(lease.getId(), lease);
-    leaseDigest +=
-        ControlState.hashMessage(lease)
-            - (replaced == null ? 0 : ControlState.hashMessage(replaced));
+    leaseDigest =
+        leaseDigest
+            .addDigest(StateDigest.hashMessage(lease))
+            .subtractDigest(
+                replaced == null ? StateDigest.ZERO : StateDigest.hashMessage(replaced));
   }
 }

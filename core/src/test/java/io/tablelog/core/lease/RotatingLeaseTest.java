@@ -7,6 +7,7 @@ import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.ManualScheduler;
@@ -30,7 +31,7 @@ class RotatingLeaseTest {
       new EnginePool(
           new MemoryObjectStore(scheduler::getWallTime), scheduler, EngineSettings.createDefault());
   private final LeaseTarget target = new LeaseTarget(scheduler, pool, TABLE, 1);
-  private final LeaseManager manager = new LeaseManager("test");
+  private final LeaseManager manager = new LeaseManager("test", LeaseHolder.getDefaultInstance());
   private final RotatingLease rotating = new RotatingLease(manager, target, TIMEOUT);
 
   @BeforeEach
@@ -81,7 +82,7 @@ class RotatingLeaseTest {
     awaitResult(first.removeUser());
     scheduler.runFor(TIMEOUT);
     assertThat(getOpenLeases()).isEmpty();
-    assertThat(awaitResult(rotating.acquireLease()).getId()).isGreaterThan(first.getId());
+    assertThat(awaitResult(rotating.acquireLease()).getId()).isNotEqualTo(first.getId());
   }
 
   @Test

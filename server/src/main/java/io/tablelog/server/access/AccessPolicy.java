@@ -8,10 +8,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import io.tablelog.core.lease.LeaseOwners;
+import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.state.LeaseHolders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -49,11 +48,12 @@ public final class AccessPolicy {
 
   /** Creates a policy, or throws {@link IllegalArgumentException} if a grant is not valid. */
   public static AccessPolicy of(List<Grant> grants) {
-    SetMultimap<String, String> suffixes = LinkedHashMultimap.create();
+    TokenPrincipals.Builder principals = TokenPrincipals.newBuilder();
     for (Grant grant : grants) {
-      suffixes.put(grant.principal(), LeaseOwners.formatPrincipalSuffix(grant.principal()));
-      suffixes.put(grant.principal(), LeaseOwners.formatTokenSuffix(grant.tokenSha256()));
+      principals.putPrincipalsByFingerprint(
+          LeaseHolders.computeFingerprint(grant.tokenSha256()), grant.principal());
     }
+    TokenPrincipals tokens = principals.build();
     Map<String, Caller> callers = new HashMap<>();
     for (Grant grant : grants) {
       checkArgument(!grant.principal().isBlank(), "A principal is blank");
@@ -64,9 +64,7 @@ public final class AccessPolicy {
       grant.rights().keySet().stream()
           .filter(table -> !table.equals(Caller.ALL_TABLES))
           .forEach(TableNames::validateName);
-      Caller caller =
-          new Caller(
-              grant.principal(), grant.rights(), List.copyOf(suffixes.get(grant.principal())));
+      Caller caller = new Caller(grant.principal(), grant.rights(), tokens);
       checkArgument(
           callers.put(grant.tokenSha256(), caller) == null,
           "The token of principal %s is listed twice",
@@ -101,6 +99,6 @@ public final class AccessPolicy {
     }
     return token == null || token.isEmpty()
         ? Optional.empty()
-        : Optional.ofNullable(callersByHash.get(LeaseOwners.hashToken(token)));
+        : Optional.ofNullable(callersByHash.get(LeaseHolders.hashToken(token)));
   }
 }

@@ -1,11 +1,11 @@
 package io.tablelog.server.access;
 
 import com.google.common.base.Ascii;
-import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.lease.LeaseOwners;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.LeaseRestriction;
+import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.service.ServiceException;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,44 +13,37 @@ import java.util.Map;
  *
  * @param principal recorded in the history; empty on a server without tokens
  * @param rights by table name, with {@link #ALL_TABLES} for the tables that are not named
- * @param leaseOwnerSuffixes identify the leases of this principal and of each of its tokens
+ * @param tokens the principals of all tokens, which identify the leases opened in direct mode
  */
-public record Caller(String principal, Map<String, Right> rights, List<String> leaseOwnerSuffixes) {
+public record Caller(String principal, Map<String, Right> rights, TokenPrincipals tokens) {
   public static final String ALL_TABLES = "*";
 
   /** The caller of a server without tokens. */
-  public static final Caller ANONYMOUS = new Caller("", Map.of(ALL_TABLES, Right.ADMIN), List.of());
+  public static final Caller ANONYMOUS =
+      new Caller("", Map.of(ALL_TABLES, Right.ADMIN), TokenPrincipals.getDefaultInstance());
 
   public Caller {
     rights = Map.copyOf(rights);
-    leaseOwnerSuffixes = List.copyOf(leaseOwnerSuffixes);
   }
 
   /**
-   * Returns {@code request} with the principal in its entry. Without the admin right, it is also
-   * restricted to this principal's leases, and a lease that it opens is marked as one of them.
+   * Returns {@code request} with the principal in its entry, or in the lease that it opens. Without
+   * the admin right, it is also restricted to this principal's leases.
    */
   public CommitRequest authorizeRequest(CommitRequest request) {
-    LogRecord record = request.getRecord();
-    boolean restricted = !hasRight(request.getTable(), Right.ADMIN);
-    if (!restricted
-        && request.getLeaseOwnerSuffixesCount() == 0
-        && record.getEntry().getPrincipal().equals(principal)) {
-      return request;
-    }
-    CommitRequest.Builder authorized = request.toBuilder().clearLeaseOwnerSuffixes();
-    if (record.hasEntry()) {
+    CommitRequest.Builder authorized = request.toBuilder().clearLeaseRestriction();
+    if (request.getRecord().hasEntry()) {
       authorized.getRecordBuilder().getEntryBuilder().setPrincipal(principal);
+    } else if (request.getRecord().hasOpenLease()) {
+      LeaseHolder.Builder holder = authorized.getLeaseHolderBuilder().setPrincipal(principal);
+      // A lease of this kind defers checkpoints, so only an engine may open one, for itself.
+      if (holder.getKind() == LeaseHolder.Kind.CHECKPOINT) {
+        holder.clearKind();
+      }
     }
-    if (restricted) {
-      authorized.addAllLeaseOwnerSuffixes(leaseOwnerSuffixes);
-    }
-    if (restricted && record.hasOpenLease()) {
-      authorized
-          .getRecordBuilder()
-          .getOpenLeaseBuilder()
-          .setOwner(
-              record.getOpenLease().getOwner() + LeaseOwners.formatPrincipalSuffix(principal));
+    if (!hasRight(request.getTable(), Right.ADMIN)) {
+      authorized.setLeaseRestriction(
+          LeaseRestriction.newBuilder().setPrincipal(principal).setTokens(tokens));
     }
     return authorized.build();
   }

@@ -3,11 +3,13 @@ package io.tablelog.server.iceberg;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.tablelog.core.format.CloseLease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.request.RecordCommitter;
 import java.time.Duration;
@@ -39,10 +41,10 @@ final class ExportLease {
     this.pinnedHeadNanos = renewedNanos;
     OpenLease.Builder open =
         OpenLease.newBuilder()
-            .setOwner(committer.formatLeaseOwner("iceberg export"))
+            .setOwner("iceberg export")
             .setTimeoutMs(TIMEOUT.toMillis())
             .setPinsVersion(true);
-    CommitResponse opened = commitRecord(LogRecord.newBuilder().setOpenLease(open)).join();
+    CommitResponse opened = committer.openLease(table, open, LeaseHolder.Kind.EXPORT).join();
     checkState(opened.hasAccepted(), "The export's lease was refused: %s", opened);
     this.id = opened.getAccepted().getLeaseId();
     this.pinnedVersion = opened.getAccepted().getVersion();
@@ -54,6 +56,11 @@ final class ExportLease {
 
   long getPinnedVersion() {
     return pinnedVersion;
+  }
+
+  /** Returns whether this is another lease than {@code other}, and pins no older version. */
+  boolean canReplace(ExportLease other) {
+    return id != other.id && pinnedVersion >= other.pinnedVersion;
   }
 
   /** Returns whether a snapshot under this lease may be served without a renewal. */
@@ -93,7 +100,7 @@ final class ExportLease {
 
   /** {@code head} may be older than the lease. */
   private boolean isClosed(TableState head) {
-    return id <= head.getHeader().getLastLeaseId() && !head.getLeases().containsKey(id);
+    return LeaseIds.wasOpened(head.getHeader(), id) && !head.getLeases().containsKey(id);
   }
 
   private CompletableFuture<CommitResponse> commitRecord(LogRecord.Builder record) {

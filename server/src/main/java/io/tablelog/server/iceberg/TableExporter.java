@@ -112,7 +112,7 @@ final class TableExporter {
     replacement = null;
     Export current = newest;
     return Optional.ofNullable(finished.exceptionally(this::logFailure).join())
-        .filter(export -> current == null || export.lease().getId() > current.lease().getId())
+        .filter(export -> current == null || export.lease().canReplace(current.lease()))
         .filter(export -> export.lease().keepOpen(head));
   }
 

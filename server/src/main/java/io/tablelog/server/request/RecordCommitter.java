@@ -1,12 +1,14 @@
 package io.tablelog.server.request;
 
 import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.lease.LeaseOwners;
+import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
+import io.tablelog.core.state.LeaseHolders;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,14 +39,23 @@ public final class RecordCommitter {
     this.token = token;
   }
 
-  /** Returns the owner of a lease that this server opens and may later renew through a peer. */
-  public String formatLeaseOwner(String label) {
-    return LeaseOwners.appendTokenSuffix(label, token);
+  /** Opens a lease that this server may later renew through a peer. */
+  public CompletableFuture<CommitResponse> openLease(
+      String table, OpenLease.Builder lease, LeaseHolder.Kind kind) {
+    return sendRequest(
+        CommitRequest.newBuilder()
+            .setTable(table)
+            .setRecord(LogRecord.newBuilder().setOpenLease(lease))
+            .setLeaseHolder(LeaseHolders.describeToken(token).setKind(kind))
+            .build());
   }
 
   /** Commits {@code record}, which may be applied twice if the committer does not answer. */
   public CompletableFuture<CommitResponse> commitRecord(String table, LogRecord.Builder record) {
-    CommitRequest request = CommitRequest.newBuilder().setTable(table).setRecord(record).build();
+    return sendRequest(CommitRequest.newBuilder().setTable(table).setRecord(record).build());
+  }
+
+  private CompletableFuture<CommitResponse> sendRequest(CommitRequest request) {
     return pool.submitCommit(request.toBuilder().setAcceptsRedirect(true).build())
         .thenCompose(
             response ->

@@ -86,25 +86,50 @@ public final class RpcListener {
     return server.getPort();
   }
 
-  /** Routes requests through {@code gate}, and the tables of Follow calls to {@code follow}. */
+  /**
+   * Routes requests through {@code gate}, and the tables of Follow calls to {@code follow}. A
+   * request that declares no capabilities gets empty ones, or the engines would take it for this
+   * server's own.
+   */
   public void startServing(RequestGate gate, Consumer<String> follow) {
     handlers.addService(
         ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
             .addMethod(
                 TablesGrpc.getCommitMethod(),
                 requireCaller(
-                    (caller, request) -> gate.createService(caller).submitCommit(request)))
+                    (caller, request) ->
+                        gate.createService(caller)
+                            .submitCommit(
+                                request.toBuilder()
+                                    .setCapabilities(request.getCapabilities())
+                                    .build())))
             .addMethod(
                 TablesGrpc.getCheckConflictsMethod(),
                 requireCaller(
-                    (caller, request) -> gate.createService(caller).checkConflicts(request)))
+                    (caller, request) ->
+                        gate.createService(caller)
+                            .checkConflicts(
+                                request.toBuilder()
+                                    .setCapabilities(request.getCapabilities())
+                                    .build())))
             .addMethod(
                 TablesGrpc.getReadMethod(),
                 requireCaller(
-                    (caller, request) -> gate.createService(caller).readSnapshot(request)))
+                    (caller, request) ->
+                        gate.createService(caller)
+                            .readSnapshot(
+                                request.toBuilder()
+                                    .setCapabilities(request.getCapabilities())
+                                    .build())))
             .addMethod(
                 TablesGrpc.getReadChangesMethod(),
-                requireCaller((caller, request) -> gate.createService(caller).readChanges(request)))
+                requireCaller(
+                    (caller, request) ->
+                        gate.createService(caller)
+                            .readChanges(
+                                request.toBuilder()
+                                    .setCapabilities(request.getCapabilities())
+                                    .build())))
             .addMethod(
                 TablesGrpc.getFollowMethod(),
                 requireCaller(

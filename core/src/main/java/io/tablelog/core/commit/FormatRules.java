@@ -1,0 +1,135 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry.ChangeCase;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.LogRecord.KindCase;
+import io.tablelog.core.format.TableFormat;
+import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.service.ServiceException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps records out of tables whose format lacks them, and keeps clients from the operations that
+ * they would get wrong in a newer format. A format only grows, so a client's rejection is final.
+ */
+public final class FormatRules {
+  private static final Set<KindCase> VERSION_1_CONTROL_KINDS =
+      EnumSet.of(
+          KindCase.OPEN_LEASE,
+          KindCase.RENEW_LEASE,
+          KindCase.MARK_LEASE,
+          KindCase.CLOSE_LEASE,
+          KindCase.PUBLISH_CHECKPOINT,
+          KindCase.RETAIN,
+          KindCase.RECORD_CLEANUP);
+  private static final Set<ChangeCase> VERSION_1_CHANGES =
+      EnumSet.of(ChangeCase.DATA, ChangeCase.CREATE, ChangeCase.ALTER, ChangeCase.DROP);
+
+  private FormatRules() {}
+
+  /** Throws a {@link ServiceException} if the client would misread the files that it asks for. */
+  public static void checkRead(ReadRequest request, TableFormat format) {
+    if (request.hasPredicate()
+        && request.hasCapabilities()
+        && !TableFormats.canRead(request.getCapabilities(), format)) {
+      throw createOutdatedClientException(request.getTable(), format);
+    }
+  }
+
+  /** Throws a {@link ServiceException} if the client would misread the table's entries. */
+  public static void checkRead(ChangesRequest request, TableFormat format) {
+    if (request.hasCapabilities() && !TableFormats.canRead(request.getCapabilities(), format)) {
+      throw createOutdatedClientException(request.getTable(), format);
+    }
+  }
+
+  /** Throws a {@link ServiceException} if the client may not send this record to the table. */
+  static void checkClient(CommitRequest request, TableFormat format) {
+    if (!canClientWrite(request, format) && !isIndependentOfFormat(request)) {
+      throw createOutdatedClientException(request.getTable(), format);
+    }
+  }
+
+  /** Throws unless this process, the client and the table's format all allow {@code request}. */
+  static void checkCommit(CommitRequest request, TableHeaderOrBuilder header) {
+    TableFormat format = header.getFormat();
+    TableFormats.requireWritable(format);
+    checkClient(request, format);
+    if (needsVersion2(request) && !startsWithUpgrade(request, header)) {
+      TableFormats.requireVersion2(format, request.getTable(), "This commit");
+    }
+  }
+
+  /** Returns whether {@code request} starts a new table, which then gets the current format. */
+  static boolean startsWithUpgrade(CommitRequest request, TableHeaderOrBuilder header) {
+    LogRecord record = request.getRecord();
+    boolean startsTable =
+        record.getEntry().hasCreate()
+            || (request.hasCreation() && request.getCreation().getReplacedIncarnation() == 0)
+            || (record.hasOpenLease() && header.getVersion() == 0);
+    return startsTable
+        && header.getFormat().getVersion() < TableFormats.CURRENT.getVersion()
+        && canClientWrite(request, TableFormats.CURRENT);
+  }
+
+  /** Returns a refusal if {@code current} already includes {@code requested}. */
+  static @Nullable Refusal checkUpgrade(TableFormat requested, TableFormat current) {
+    return TableFormats.mergeFormats(current, requested).equals(current)
+        ? Refusals.createRefusal(
+            Refusal.Reason.SUPERSEDED, "The table has format version %d", current.getVersion())
+        : null;
+  }
+
+  private static boolean needsVersion2(CommitRequest request) {
+    LogRecord record = request.getRecord();
+    return record.hasEntry()
+        ? isCompound(request) || !VERSION_1_CHANGES.contains(record.getEntry().getChangeCase())
+        : !VERSION_1_CONTROL_KINDS.contains(record.getKindCase()) && !record.hasUpgradeFormat();
+  }
+
+  private static boolean isCompound(CommitRequest request) {
+    return request.hasCreation() || request.hasAlteration();
+  }
+
+  private static boolean canClientWrite(CommitRequest request, TableFormat format) {
+    return !request.hasCapabilities() || TableFormats.canWrite(request.getCapabilities(), format);
+  }
+
+  /** Returns whether {@code request} is a blind append, or a holder's change to its lease. */
+  private static boolean isIndependentOfFormat(CommitRequest request) {
+    LogRecord record = request.getRecord();
+    DataChange change = record.getEntry().getData();
+    boolean isBlindAppend =
+        record.getEntry().hasData()
+            && change.getKind() == DataChange.Kind.WRITE
+            && change.getRemoved().getFileCount() == 0
+            && request.getReadPredicatesCount() == 0
+            && !isCompound(request);
+    return isBlindAppend
+        || record.hasOpenLease()
+        || record.hasRenewLease()
+        || (record.hasCloseLease() && !record.getCloseLease().hasExpiredRenewalCount());
+  }
+
+  private static ServiceException createOutdatedClientException(String table, TableFormat format) {
+    List<String> features = new ArrayList<>(format.getReaderFeaturesList());
+    features.addAll(format.getWriterFeaturesList());
+    return new ServiceException(
+        ServiceException.Code.INVALID_REQUEST,
+        "Table %s has format version %d%s, in which this client can only describe it and append to it; upgrade Tablelog on the client"
+            .formatted(
+                table,
+                format.getVersion(),
+                features.isEmpty() ? "" : " with features=" + features));
+  }
+}

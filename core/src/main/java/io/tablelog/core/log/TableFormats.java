@@ -1,0 +1,73 @@
+package io.tablelog.core.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.format.TableFormat;
+import io.tablelog.core.message.Capabilities;
+import io.tablelog.core.service.ServiceException;
+import java.util.TreeSet;
+
+/** The format versions and features that this release implements, and the checks against them. */
+public final class TableFormats {
+  /** The format of new and upgraded tables. */
+  public static final TableFormat CURRENT = TableFormat.newBuilder().setVersion(2).build();
+
+  /** What this release implements. No feature has been defined since format version 2. */
+  public static final Capabilities CAPABILITIES =
+      Capabilities.newBuilder().setFormatVersion(CURRENT.getVersion()).build();
+
+  private TableFormats() {}
+
+  /** Returns the version of {@code format}, which is empty for a table of version 1. */
+  public static int getVersion(TableFormat format) {
+    return Math.max(1, format.getVersion());
+  }
+
+  /** Returns whether a process with {@code capabilities} reads {@code format} correctly. */
+  public static boolean canRead(Capabilities capabilities, TableFormat format) {
+    return capabilities.getFormatVersion() >= format.getVersion()
+        && capabilities.getFeaturesList().containsAll(format.getReaderFeaturesList());
+  }
+
+  /** Returns whether a process with {@code capabilities} may change a table of {@code format}. */
+  public static boolean canWrite(Capabilities capabilities, TableFormat format) {
+    return canRead(capabilities, format)
+        && capabilities.getFeaturesList().containsAll(format.getWriterFeaturesList());
+  }
+
+  /** Returns the lowest format that includes both arguments. */
+  public static TableFormat mergeFormats(TableFormat left, TableFormat right) {
+    TableFormat both = left.toBuilder().mergeFrom(right).build();
+    return TableFormat.newBuilder()
+        .setVersion(Math.max(left.getVersion(), right.getVersion()))
+        .addAllReaderFeatures(new TreeSet<>(both.getReaderFeaturesList()))
+        .addAllWriterFeatures(new TreeSet<>(both.getWriterFeaturesList()))
+        .build();
+  }
+
+  /** Throws a {@link ServiceException} unless this release may write to and clean the table. */
+  public static void requireWritable(TableFormat format) {
+    if (!canWrite(CAPABILITIES, format)) {
+      throw new ServiceException(
+          ServiceException.Code.INTERNAL,
+          "The table has writerFeatures=%s, so this release can only read it; upgrade Tablelog"
+              .formatted(format.getWriterFeaturesList()));
+    }
+  }
+
+  /**
+   * Checks that a table has been upgraded. A client calls this before it sends a record of format
+   * version 2, because a copy of a rejected request could still land after the upgrade.
+   *
+   * @param operation what needs the upgrade, as the subject of the message
+   * @throws IllegalArgumentException with the command that upgrades {@code table}
+   */
+  public static void requireVersion2(TableFormat format, String table, String operation) {
+    checkArgument(
+        format.getVersion() >= 2,
+        "%s needs format version 2, but table %s has version 1; upgrade all servers, then run `tablelog upgrade %s`",
+        operation,
+        table,
+        table);
+  }
+}

@@ -1,0 +1,49 @@
+package io.tablelog.verification;
+
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+
+/**
+ * Checks that a release of format version 1 can replay the log up to the upgrade, and no further.
+ */
+final class FormatModel {
+  private final EventLoop loop;
+
+  /** The last version that was committed in format version 1. */
+  private long lastOldVersion = Long.MAX_VALUE;
+
+  FormatModel(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  boolean isUpgraded() {
+    return lastOldVersion != Long.MAX_VALUE;
+  }
+
+  boolean isAfterUpgrade(long version) {
+    return version > lastOldVersion;
+  }
+
+  void applyRecord(LogRecord record, long headVersion) {
+    if (record.hasUpgradeFormat()) {
+      loop.checkInvariant(!isUpgraded(), "the table was upgraded twice", headVersion);
+      lastOldVersion = headVersion;
+    }
+    boolean hasOldKind =
+        record.getKindCase().getNumber() <= LogRecord.RECORD_CLEANUP_FIELD_NUMBER
+            && record.getEntry().getChangeCase().getNumber() <= Entry.DROP_FIELD_NUMBER;
+    loop.checkInvariant(
+        isUpgraded() ? !record.hasOpenLease() : hasOldKind,
+        "a record belongs to another format version",
+        record.getKindCase());
+  }
+
+  /** Checks an object whose records have been applied. */
+  void checkObject(LogObject object) {
+    loop.checkInvariant(
+        object.getFormatVersion() == (isUpgraded() ? 2 : 0),
+        "a log object has the wrong format version",
+        object.getSequence());
+  }
+}
