@@ -54,6 +54,7 @@ class RowCommandsTest {
         writeFile("b.jsonl", "{\"id\": 3, \"tag\": \"a\"}\n{\"id\": 4}"),
         "--on",
         "id",
+        "--omitted-as-null",
         "--reserve",
         "5s",
         "--writer-id",
@@ -106,7 +107,7 @@ class RowCommandsTest {
     String path = writeFile("a.csv", "id,tag\n1,a\nx,b\n");
     assertThat(runner.runFailure(2, "append", "t", path)).contains("--writer-id");
     assertThat(runner.runFailure(2, "append", "t", path, "--no-batch-id"))
-        .contains("a.csv: row 2, column 'id'");
+        .contains("a.csv: line 3, row 2, column 'id'");
     assertThat(runner.runFailure(2, "append", "t", path + ".csv", "--no-batch-id"))
         .contains("does not exist");
     assertThat(runner.runFailure(2, "delete", "t", "--where", "idd = 1", "--no-batch-id"))

@@ -48,7 +48,8 @@ import java.util.function.Function;
  * }</pre>
  *
  * <p>A {@link Job} does nothing until it is committed. Conditions and queries are DuckDB SQL, in
- * the time zone UTC. They can read local files, so they must come from a trusted caller.
+ * the time zone UTC. They can only read, and local files only with {@link
+ * Builder#setFileAccessAllowed}.
  */
 public final class DataEngine implements AutoCloseable {
   private final Database database;
@@ -176,7 +177,19 @@ public final class DataEngine implements AutoCloseable {
     private Path importJournalDirectory =
         Path.of(System.getProperty("user.home"), ".cache", "tablelog");
 
+    private boolean fileAccessAllowed;
+
     private Builder() {}
+
+    /**
+     * Lets queries and conditions read every local file that the process can. Enable it only for
+     * trusted SQL.
+     */
+    @CanIgnoreReturnValue
+    public Builder setFileAccessAllowed(boolean allowed) {
+      this.fileAccessAllowed = allowed;
+      return this;
+    }
 
     /** Sets the {@code AWS_*} variables for imported files. The default is the process's. */
     @CanIgnoreReturnValue
@@ -213,7 +226,7 @@ public final class DataEngine implements AutoCloseable {
       return this;
     }
 
-    /** Limits DuckDB's threads. The default is the number of cores. */
+    /** Limits DuckDB's threads, and those that convert text. The default is the number of cores. */
     @CanIgnoreReturnValue
     public Builder setThreadCount(int threadCount) {
       checkArgument(threadCount > 0, "threadCount=%s is not positive", threadCount);
@@ -223,7 +236,12 @@ public final class DataEngine implements AutoCloseable {
 
     public DataEngine build() {
       return new DataEngine(
-          new Database(temporaryDirectory, settings, new FileStores(environment), progress),
+          new Database(
+              temporaryDirectory,
+              settings,
+              new FileStores(environment),
+              progress,
+              fileAccessAllowed),
           importJournalDirectory);
     }
   }

@@ -53,6 +53,8 @@ class InputFileTest extends WarehouseTest {
     String semicolons = CSV.replace(',', ';').replace("\"a;b\"", "a,b");
     return Stream.of(
         Arguments.of("clean.csv", CSV, "UTF-8"),
+        Arguments.of("mixed.csv", CSV.replaceFirst("\n", "\r").replaceFirst("\n", "\r\n"), "UTF-8"),
+        Arguments.of("whitespace.csv", CSV.replace("\n", "\n   \n"), "UTF-8"),
         Arguments.of("k=v [1]*.csv", CSV.strip(), "UTF-8"),
         Arguments.of("excel.CSV", "\ufeff" + semicolons.replace("\n", "\r\n") + ";;;\r\n", "UTF-8"),
         Arguments.of("unicode.txt", "\ufeff" + semicolons.replace(';', '\t'), "UTF-16LE"),
@@ -83,31 +85,40 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("a.csv", "id\n1.23457E+11\n", "row 1, column 'id'"),
         Arguments.of("a.csv", "id,tag\n,a\n", "row 1, column 'id': the value is null"),
         Arguments.of("a.csv", "id,price\n1,1.005\n", "row 1, column 'price'"),
-        Arguments.of("a.csv", "id;price\n1;1,5\n", "decimal comma"),
+        Arguments.of("a.csv", "id;price\n1;1,5\n", "--decimal-comma"),
         Arguments.of("a.csv", "id,seen\n1,01/02/2024\n", "expected YYYY-MM-DD"),
         Arguments.of("a.csv", "id,seen\n1,2024-01-01 00:00:00.0000001\n", "column 'seen'"),
-        Arguments.of("a.csv", "id,tag\n1,a\n2,b,c\n3,d,e\n4,f,g\n", "Line: 3"),
+        Arguments.of("a.csv", "id,tag\n1,a\n2,b,c\n3,d,e\n4,f,g\n", "line 3"),
         Arguments.of("a.csv", "id,seen\n1,2024-01-01 00:00:00+05:99\n", "column 'seen'"),
-        Arguments.of("a.csv", "id,tag\n1,a\n2\n", "Line: 3"),
+        Arguments.of("a.csv", "id,tag\n1,a\n2\n", "line 3"),
         Arguments.of("a.csv", "id,tag\n1,\"a\n2,b\n", "quote"),
         Arguments.of("a.csv", "id,tag\n1,\"a \\\"b\\\" c\"\n", "quote"),
-        Arguments.of("a.csv", "tag, price, id\nx,\"a, b\", 1\n", "none before a quote"),
+        Arguments.of("a.csv", "tag, price, id\nx,\"a, b\", 1\n", "column 'price': 'a, b'"),
+        Arguments.of("a.csv", "id;tag\n25.000;a\n", "thousands separator"),
+        Arguments.of("a.csv", "id\n25.000\n", "thousands separator"),
+        Arguments.of("a.csv", "id;price\n1;1.250\n", "thousands separator"),
+        Arguments.of("a.csv", "id,tag\n1,\"x\" \"y\"\n", "line 2: a quoted field"),
+        Arguments.of("a.csv", "id, tag\n1, \"x\" \"y\"\n", "line 2: a quoted field"),
+        Arguments.of("a.csv", "id,tag\n1,a,\n", "has 3 fields, but the header has 2"),
+        Arguments.of("a.csv", "id,tag\n1,a\n\ufeffTag,ID\nb,2\n", "repeats the header"),
+        Arguments.of("a.jsonl", "{\"id\": 1} {\"id\": 2}\n", "a second JSON value"),
+        Arguments.of("a.jsonl", "{\"id\": 1, \"id\": 2}\n", "occurs twice"),
+        Arguments.of("a.jsonl", "{\"id\": 1, \"tag\": \"\\ud800\"}\n", "surrogate"),
+        Arguments.of("a.jsonl", "{\"id\": 1e-400}\n", "column 'id'"),
         Arguments.of("a.csv.zst", CSV, "not a valid .zst file"),
-        Arguments.of(
-            "a.json", "[\n{\"id\": 1}\n]\n", "line 1: unexpected end of data. Each line must"),
-        Arguments.of("a.csv", "id,tag,\n1,a,x\n", "row 1 has a value in a column without a name"),
+        Arguments.of("a.json", "[\n{\"id\": 1}\n]\n", "line 1, row 1: malformed JSON"),
+        Arguments.of("a.csv", "id,tag,\n1,a,x\n", "field 3 has a value, but no name"),
         Arguments.of("a.csv", "id,tga\n1,a\n", "no column 'tga'"),
         Arguments.of("a.csv", "id,tag,TAG\n1,a,b\n", "TAG"),
         Arguments.of("a.csv", "tag\na\n", "required column 'id' is missing"),
         Arguments.of("a.csv", "", "empty"),
-        Arguments.of("a.csv", "id,tag\r\n1,a\n2,b\r\n", "line endings"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"tag\": 5}\n", "row 2, column 'tag'"),
-        Arguments.of("a.jsonl", "{\"id\": 9007199254740993.0}\n", "row 1, column 'id'"),
+        Arguments.of("a.jsonl", "{\"id\": 1.0000000000000000001}\n", "row 1, column 'id'"),
         Arguments.of(
             "a.jsonl", "{\"id\": 1, \"price\": 1.00000000000000000001}\n", "column 'price'"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": 2, \"extra\": 5}\n", "no column 'extra'"),
-        Arguments.of("a.jsonl", "{\"id\": 1, \"Id\": 2}\n", "repeats the key"),
-        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "non-blank line 2"),
+        Arguments.of("a.jsonl", "{\"id\": 1, \"Id\": 2}\n", "occurs twice"),
+        Arguments.of("a.jsonl", "{\"id\": 1}\n{\"id\": \n", "line 2"),
         Arguments.of("a.jsonl", "{\"id\": 1}\n{}\n", "row 2, column 'id'"),
         Arguments.of("a.jsonl", "[{\"id\": 1}]\n", "not a JSON object"),
         Arguments.of("a.parquet", "id\n1\n", "not a Parquet file"),
@@ -186,6 +197,12 @@ class InputFileTest extends WarehouseTest {
           """
           %d/%m/%Y | infinity |
           %d/%m/%y | epoch |
+          %d/%m/%y | 30/2/24 |
+          %Y%m%d%H%M%S | 20240131091500 | 2024-01-31 09:15:00+00
+          %-d %b %y %I:%M %p | 1 JUL 69 12:05 am | 1969-07-01 00:05:00+00
+          %Y-%j %T%z | 2024-060 10:00:00+0530 | 2024-02-29 04:30:00+00
+          %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 CET |
+          %Y-%m-%d %H:%M %Z | 2024-10-27 01:30 Europe/London |
           %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 BST |
           %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 UTC | 2024-07-01 12:00:00+00
           %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 Europe/London | 2024-07-01 11:00:00+00
@@ -217,7 +234,7 @@ class InputFileTest extends WarehouseTest {
 
   @Test
   void refusesUnterminatedQuoteInOneOfManyFiles() throws IOException {
-    // The quote lies beyond the sniffer's sample, and the files outnumber twice the threads.
+
     List<Path> paths = new ArrayList<>(Collections.nCopies(9, writeFile("good.csv", "a,b\nx,y\n")));
     paths.add(writeFile("bad.csv", "a,b\n" + "x,y\n".repeat(30_000) + "x,\"open\nu,v\n"));
     Job job = engine.appendRows(createTable("a string, b string"), RowSource.ofFiles(paths));
@@ -225,11 +242,11 @@ class InputFileTest extends WarehouseTest {
   }
 
   @Test
-  void refusesLastLineThatExceedsReadBuffer() throws IOException {
+  void refusesLineThatExceedsLimit() throws IOException {
     Table table = createTable("a string, b string");
     Path path =
         writeFile("a.csv", "a,b\n" + "x,y\n".repeat(30_000) + "x," + "z".repeat(40 << 20) + "\n");
-    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("the last line");
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("a line has over");
   }
 
   @ParameterizedTest
@@ -237,12 +254,15 @@ class InputFileTest extends WarehouseTest {
   void readsLargeCsvWithMultilineFieldsOnlyIfItIsComplete(String lineBreak) throws IOException {
     Table table = createTable("a string, b string");
     String text =
-        "a,b" + lineBreak + ("\"" + "x,y\n".repeat(100) + "\",z" + lineBreak).repeat(30_000);
+        "a,b"
+            + lineBreak
+            + ("x,y" + lineBreak).repeat(30_000)
+            + ("\"" + "x,y\n".repeat(100) + "\",z" + lineBreak).repeat(30_000);
     assertThatThrownBy(() -> appendFile(table, writeFile("a.csv", text + "x,\"open")))
         .hasMessageContainingAll("a.csv", "quote");
     appendFile(table, writeFile("a.csv", text));
-    assertThat(queryRows("SELECT count(*), min(length(a)) FROM t"))
-        .containsExactly(List.of(30_000L, 400L));
+    assertThat(queryRows("SELECT count(*), max(length(a)) FROM t"))
+        .containsExactly(List.of(60_000L, 400L));
   }
 
   @Test
@@ -283,11 +303,65 @@ class InputFileTest extends WarehouseTest {
   }
 
   @Test
-  void refusesJsonNumberWhoseExponentFormWouldBeRounded() throws Exception {
-    Table table = createTable("v decimal(20, 0)");
-    Path path = writeFile("a.jsonl", "{\"v\": 9007199254740993e0}\n");
+  void keepsAllDigitsOfJsonNumbers() throws IOException {
+    Table table = createTable("a decimal(20, 0), b bigint");
+    appendFile(
+        table, writeFile("a.jsonl", "{\"a\": 9007199254740993e0, \"b\": 9007199254740993.0}\n"));
+    assertThat(readTable()).containsExactly("9007199254740993|9007199254740993");
+  }
 
-    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("9007199254740993e0");
+  @Test
+  void readsAmbiguousNumberWithDeclaredDecimalPoint() throws IOException {
+    RowSource source =
+        RowSource.ofFiles(
+            List.of(writeFile("a.csv", "a;b\n25.000;1.250\n")),
+            InputOptions.DEFAULT.withDecimalPoint(true));
+    engine.appendRows(createTable("a int, b double"), source).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("25|1.25");
+  }
+
+  @Test
+  void neverStoresHeaderAsRow() throws IOException {
+    Table table = createTable("a string");
+    InputOptions options = new InputOptions("", "", "", "", "", "", 1, false);
+    Path titled = writeFile("titled.csv", "\"two\nlines\"\n\na\nx\n");
+    assertThatThrownBy(
+            engine.appendRows(table, RowSource.ofFiles(List.of(titled), options))
+                ::commitWithoutBatchId)
+        .hasMessageContainingAll("line 2", "--skip-lines");
+    assertThatThrownBy(() -> appendFile(table, writeFile("twice.csv", "a\nx\na\ny\n")))
+        .hasMessageContaining("repeats the header");
+    appendFile(table, writeFile("quoted.csv", "a\n\"a\"\n5\" disk\n"));
+    assertThat(readTable()).containsExactly("5\" disk", "a");
+  }
+
+  @Test
+  void refusesOptionThatAppliesToNoFile() throws IOException {
+    InputOptions options = new InputOptions("", "", "", "NA", "", "", 0, false);
+    RowSource source = RowSource.ofFiles(List.of(writeFile("a.jsonl", "{\"a\": \"NA\"}")), options);
+    assertThatThrownBy(engine.appendRows(createTable("a string"), source)::commitWithoutBatchId)
+        .hasMessageContaining("--null-text applies only to CSV");
+  }
+
+  @Test
+  void keepsOrderAndReportsFirstInvalidRowOfLargeText() throws IOException {
+    Table table = createTable("id int");
+    String text =
+        IntStream.range(0, 100_000).mapToObj("%d\n"::formatted).collect(joining("", "id\n\n", ""));
+    assertThatThrownBy(() -> appendFile(table, writeFile("a.csv", text + "x\n".repeat(100_000))))
+        .hasMessageContaining("line 100003, row 100001, column 'id'");
+    appendFile(table, writeFile("a.csv", text));
+    assertThat(queryRows("FROM t"))
+        .isEqualTo(IntStream.range(0, 100_000).mapToObj(List::of).toList());
+  }
+
+  @Test
+  void readsRecordsThatExceedReadAheadLimit() throws IOException {
+    appendFile(
+        createTable("a string"),
+        writeFile("a.csv", "a\n" + ("x".repeat(5 << 20) + "\ny\n").repeat(3)));
+    assertThat(queryRows("SELECT count(*), max(length(a)) FROM t"))
+        .containsExactly(List.of(6L, 5L << 20));
   }
 
   @ParameterizedTest
@@ -304,6 +378,9 @@ class InputFileTest extends WarehouseTest {
           int; NULL::DATE; NULL
           bigint; 18446744073709551615::UBIGINT;
           bigint; '12'; 12
+          bigint; NULL::VARCHAR; NULL
+          date; '2024-01-31'; 2024-01-31
+          double; '1e-400';
           double; 9007199254740993;
           double; 0.1; 0.1
           double; 0.10000000000000000001;

@@ -134,7 +134,8 @@ class QueryTest extends WarehouseTest {
                 directory,
                 Map.of("threads", "1"),
                 new FileStores(Map.of()),
-                ProgressListener.NONE);
+                ProgressListener.NONE,
+                false);
         Session session = database.openSession()) {
       for (int i = 0; i < Integer.getInteger("conditionCount", 500); i++) {
         String text = generateCondition(2);
@@ -183,7 +184,7 @@ class QueryTest extends WarehouseTest {
           3 | SELECT count(*) FROM range(9) r(i) ASOF JOIN t ON i >= id WHERE id = 1
           3 | SELECT sum(v) FROM t x(v, id) WHERE id = 10
           3 | WITH t AS (SELECT id + 1 AS id FROM t) SELECT count(*) FROM t WHERE id = 2
-          3 | SELECT count(*) FROM t, query_table('t') WHERE t.id = 1
+          3 | SELECT count(*) FROM t, (FROM t) u WHERE t.id = 1
           3 | SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY id) AS id FROM t) WHERE id = 3
           3 | SELECT count(*) FROM (DESCRIBE t)
           1 | SELECT count(*) FROM t WHERE id = 1 AND v <> true

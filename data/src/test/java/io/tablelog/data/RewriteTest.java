@@ -226,6 +226,16 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
+  void overwritesMatchingRowThatIsAppendedWhileJobRuns() {
+    Table table = createFilledTable();
+    interleaveActions(() -> appendRows(table, createRow(5, "a", 0)));
+    engine
+        .overwriteRows(table, createSource(createRow(7, "a", 1)), "id % 2 = 1")
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("100|a|0", "2|a|0", "7|a|1", "NULL|b|NULL");
+  }
+
+  @Test
   void turnsInsertsIntoUpdatesAndBackAsOtherJobsCommit() {
     Table table = createFilledTable();
     interleaveActions(

@@ -48,6 +48,7 @@ abstract class WarehouseTest {
   DataEngine.Builder configureEngine() {
     return DataEngine.builder()
         .setThreadCount(4)
+        .setFileAccessAllowed(true)
         .setTemporaryDirectory(directory.resolve("temporary"))
         .setImportJournalDirectory(directory.resolve("journals"))
         .setProgressListener(

@@ -45,6 +45,7 @@ abstract class EngineCommand extends CatalogCommand {
     DataEngine.Builder builder =
         DataEngine.builder()
             .setEnvironment(getOptions().getEnvironment())
+            .setFileAccessAllowed(true)
             .setProgressListener(this::showProgress);
     Optional.ofNullable(memoryLimit).map(Units::parseByteCount).ifPresent(builder::setMemoryLimit);
     Optional.ofNullable(threadCount).ifPresent(builder::setThreadCount);

@@ -27,7 +27,7 @@ abstract class FileJobCommand extends JobCommand {
       names = "--encoding",
       order = 61,
       paramLabel = "CHARSET",
-      description = "Such as windows-1252 (default: UTF-8, or the byte-order mark's).")
+      description = "Of files without a byte-order mark, such as windows-1252 (default: UTF-8).")
   private String encoding = "";
 
   @Option(
@@ -68,6 +68,19 @@ abstract class FileJobCommand extends JobCommand {
   @Option(names = "--decimal-comma", order = 67, description = "Read 1,5 in CSV as 1.5.")
   private boolean decimalComma;
 
+  @Option(
+      names = "--decimal-point",
+      order = 68,
+      description = "Read 25.000 in CSV as 25, also where it could mean 25000.")
+  private boolean decimalPoint;
+
+  /**
+   * Returns whether a column that only some JSON lines have may be set to null in existing rows.
+   */
+  boolean isOmittedAsNull() {
+    return false;
+  }
+
   final RowSource createSource() {
     return RowSource.ofFiles(
         files,
@@ -79,6 +92,8 @@ abstract class FileJobCommand extends JobCommand {
             dateFormat,
             timestampFormat,
             skippedLineCount,
-            decimalComma));
+            decimalComma,
+            decimalPoint,
+            isOmittedAsNull()));
   }
 }

@@ -25,7 +25,18 @@ public final class MergeCommand extends FileJobCommand {
       description = "The key columns. Include the partition columns to read fewer files.")
   private List<String> keyColumns;
 
+  @Option(
+      names = "--omitted-as-null",
+      order = 69,
+      description = "Set a column to null where a JSON line omits it and another line has it.")
+  private boolean omittedAsNull;
+
   @Mixin private final RedoOptions redo = new RedoOptions();
+
+  @Override
+  boolean isOmittedAsNull() {
+    return omittedAsNull;
+  }
 
   @Override
   Job createJob(DataEngine engine, Table table) {

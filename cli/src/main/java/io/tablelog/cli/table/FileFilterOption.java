@@ -20,7 +20,7 @@ final class FileFilterOption {
     if (predicateText == null) {
       return Predicates.alwaysTrue();
     }
-    try (DataEngine engine = DataEngine.builder().build()) {
+    try (DataEngine engine = DataEngine.builder().setFileAccessAllowed(true).build()) {
       return engine.parsePredicate(snapshot.getDefinition().getSchema(), predicateText);
     }
   }

@@ -28,6 +28,7 @@ public final class Database implements AutoCloseable {
   private final Properties properties = new Properties();
   private final FileStores fileStores;
   private final ProgressListener progress;
+  private final boolean fileAccessAllowed;
   private @Nullable DuckDBConnection rootConnection;
   private boolean closed;
 
@@ -38,10 +39,12 @@ public final class Database implements AutoCloseable {
       Path temporaryDirectory,
       Map<String, String> settings,
       FileStores fileStores,
-      ProgressListener progress) {
+      ProgressListener progress,
+      boolean fileAccessAllowed) {
     this.scratch = new ScratchDirectory(temporaryDirectory);
     this.fileStores = fileStores;
     this.progress = progress;
+    this.fileAccessAllowed = fileAccessAllowed;
     properties.putAll(settings);
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
@@ -76,6 +79,7 @@ public final class Database implements AutoCloseable {
     properties.setProperty(
         "temp_directory", createDirectory(scratch.getPath(), "spill-").toString());
     rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
+    TextFunction.registerFunction(rootConnection);
     return configureConnection(rootConnection.duplicate());
   }
 
@@ -88,6 +92,11 @@ public final class Database implements AutoCloseable {
       connection.close();
       throw e;
     }
+  }
+
+  /** Returns whether a user's SQL may read local files. */
+  public boolean isFileAccessAllowed() {
+    return fileAccessAllowed;
   }
 
   public FileStores getFileStores() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
 /** The connection and the temporary files of one job or query. Not thread-safe. */
@@ -50,6 +51,11 @@ public final class Session implements AutoCloseable {
     // transaction.
     executeSql(
         "BEGIN TRANSACTION; SET current_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE'");
+  }
+
+  /** Opens an appender to a temporary table. */
+  public DuckDBAppender createAppender(String tableName) throws SQLException {
+    return connection.createAppender("temp", "main", tableName);
   }
 
   public void executeSql(String sql) {

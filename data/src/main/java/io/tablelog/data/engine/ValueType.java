@@ -16,12 +16,6 @@ public record ValueType(String name, Map<String, ValueType> children) {
   public static final String LIST = "list";
   public static final String MAP = "map";
 
-  /** A CSV field or a JSON string: the text of a value of any type. */
-  public static final ValueType TEXT = new ValueType("text", Map.of());
-
-  /** A value in a JSON Lines file. */
-  public static final ValueType JSON = new ValueType("json", Map.of());
-
   /**
    * A Parquet INT96 timestamp, read in two parts so that neither its range nor its nanoseconds are
    * lost.

@@ -1,63 +1,77 @@
 package io.tablelog.data.input;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
-import com.google.common.base.CharMatcher;
+import com.google.common.base.Ascii;
 import com.google.common.io.MoreFiles;
-import io.tablelog.data.engine.Session;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.EOFException;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
-import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
-/**
- * Prepares text files for DuckDB, which reads UTF-8 without a byte-order mark. It would also
- * decompress, but takes a truncated Zstandard stream for a complete one.
- */
+/** Decompresses and decodes text files as a stream. */
 final class TextFiles {
+  /** The limit on the characters of a JSON line or a CSV record. */
+  static final int MAX_RECORD_LENGTH = 16 << 20;
+
+  private static final int BUFFER_SIZE = 1 << 16;
+
+  /** Reads a whole text. */
+  @FunctionalInterface
+  interface TextConsumer<T> {
+    T consumeText(BufferedReader text) throws IOException;
+  }
+
   private TextFiles() {}
 
+  /** Returns the extension that precedes any for compression, in lower case. */
+  static String getFormatExtension(Path path) {
+    String name =
+        Ascii.toLowerCase(String.valueOf(path.getFileName())).replaceFirst("\\.(gz|zst)$", "");
+    return name.substring(name.lastIndexOf('.') + 1);
+  }
+
   /**
-   * Returns {@code path}, or a plain copy if it is compressed, or has a byte-order mark or an
-   * encoding.
+   * Passes the file's text to {@code consumer}, and adds {@code path} to the message of any error.
    */
-  static Path convertToUtf8(Session session, Path path, String encoding) {
-    String extension = MoreFiles.getFileExtension(path).toLowerCase(Locale.ROOT);
-    boolean compressed = extension.equals("gz") || extension.equals("zst");
-    try (InputStream file = Files.newInputStream(path);
-        BOMInputStream input =
+  static <T> T readText(Path path, String encoding, TextConsumer<T> consumer) {
+    String extension = Ascii.toLowerCase(MoreFiles.getFileExtension(path));
+    String charset = encoding.isEmpty() ? "UTF-8" : encoding;
+    try (InputStream file = new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE);
+        BOMInputStream bytes =
             BOMInputStream.builder()
-                .setInputStream(compressed ? decompressStream(file, extension) : file)
+                .setInputStream(decompressStream(file, extension))
                 .setByteOrderMarks(
                     ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get()) {
-      String charset = input.hasBOM() ? input.getBOMCharsetName() : encoding;
-      if (charset.isEmpty() && !compressed) {
-        return path;
+      charset = bytes.hasBOM() ? bytes.getBOMCharsetName() : charset;
+      Reader text = new InputStreamReader(bytes, Charset.forName(charset).newDecoder());
+      try {
+        return consumer.consumeText(new BufferedReader(new LineLengthLimiter(text), BUFFER_SIZE));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
       }
-      Path copy = session.createDirectory().resolve("utf8");
-      if (charset.isEmpty()) {
-        Files.copy(input, copy);
-        return copy;
-      }
-      try (Writer output = Files.newBufferedWriter(copy)) {
-        new InputStreamReader(input, Charset.forName(charset).newDecoder()).transferTo(output);
-      } catch (CharacterCodingException e) {
-        throw new IllegalArgumentException(path + " is not valid " + charset, e);
-      }
-      return copy;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(path + ": " + e.getMessage(), e);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(
+          "%s is not valid %s; specify its encoding, such as --encoding windows-1252"
+              .formatted(path, charset),
+          e);
     } catch (EOFException | ZipException | ZstdIOException e) {
       throw new IllegalArgumentException(
           "%s is truncated, or is not a valid .%s file: %s".formatted(path, extension, e), e);
@@ -66,35 +80,37 @@ final class TextFiles {
     }
   }
 
-  /** Counts the consecutive empty lines that follow the first {@code skippedLineCount} lines. */
-  static int countBlankLines(Path path, int skippedLineCount) {
-    // Latin-1 decodes any bytes, which leaves it to DuckDB to locate invalid UTF-8.
-    try (Stream<String> lines = Files.lines(path, StandardCharsets.ISO_8859_1)) {
-      return (int) lines.skip(skippedLineCount).takeWhile(String::isEmpty).count();
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
-    }
-  }
-
-  /** Returns whether the last non-empty line has at most {@code maxByteCount} bytes. */
-  static boolean endsWithinLineLimit(Path path, int maxByteCount) {
-    try (InputStream input = Files.newInputStream(path)) {
-      input.skipNBytes(Math.max(0, Files.size(path) - 2L * maxByteCount));
-      String tail =
-          CharMatcher.anyOf("\r\n")
-              .trimTrailingFrom(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1));
-      int lineStart = Math.max(tail.lastIndexOf('\n'), tail.lastIndexOf('\r')) + 1;
-      return tail.length() - lineStart <= maxByteCount;
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
-    }
-  }
-
   private static InputStream decompressStream(InputStream input, String extension)
       throws IOException {
+    if (!extension.equals("gz") && !extension.equals("zst")) {
+      return input;
+    }
     if (input.available() == 0) {
       throw new EOFException("The file is empty");
     }
     return extension.equals("gz") ? new StrictGzipInputStream(input) : new ZstdInputStream(input);
+  }
+
+  /** Keeps {@link BufferedReader#readLine} from holding a whole file that has no line breaks. */
+  private static final class LineLengthLimiter extends FilterReader {
+    private int lineLength;
+
+    LineLengthLimiter(Reader text) {
+      super(text);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = in.read(buffer, offset, length);
+      int end = offset + Math.max(0, count);
+      int lineStart = end;
+      while (lineStart > offset && buffer[lineStart - 1] != '\n' && buffer[lineStart - 1] != '\r') {
+        lineStart--;
+      }
+      lineLength = (lineStart == offset ? lineLength : 0) + end - lineStart;
+      checkArgument(
+          lineLength <= MAX_RECORD_LENGTH, "a line has over %s characters", MAX_RECORD_LENGTH);
+      return count;
+    }
   }
 }

@@ -1,4 +1,4 @@
-/** Reads input files and Java rows, and converts them to a table's types without loss. */
+/** Parses text files and checks Java rows, without DuckDB. The result is a stream of typed rows. */
 @NullMarked
 package io.tablelog.data.input;
 

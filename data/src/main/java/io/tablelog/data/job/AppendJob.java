@@ -8,8 +8,8 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.file.DataFileWriter;
-import io.tablelog.data.input.InputRows;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class AppendJob extends Job {
       DataFileWriter writer =
           new DataFileWriter(session, table, definition, append.getFileAllocator());
       List<DataFile> files =
-          new InputRows(session, definition.getSchema(), source).consumeQuery(writer::writeRows);
+          new InputRows(session, definition, source).consumeQuery(writer::writeRows);
       append.addFiles(files);
       return JobResult.createResult(
           batch == null ? append.commitWithoutBatchId() : append.commitBatch(batch),

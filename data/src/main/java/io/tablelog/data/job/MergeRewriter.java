@@ -14,8 +14,8 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.file.DataFileWriter;
 import io.tablelog.data.file.LocalFiles;
-import io.tablelog.data.input.InputRows;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.rewrite.FileRewrite;
 import io.tablelog.jobs.rewrite.Rewriter;
 import java.util.ArrayList;
@@ -52,10 +52,12 @@ final class MergeRewriter implements Rewriter {
     List<Field> fields = schema.getFields();
     keys = keyColumns.stream().map(schema::getField).distinct().toList();
     checkArgument(!keys.isEmpty(), "A merge requires at least one key column");
-    InputRows input = new InputRows(session, schema, source);
+    keys.forEach(
+        key ->
+            checkArgument(!key.type().isNested(), "Key column '%s' has a nested type", key.name()));
+    InputRows input = new InputRows(session, context.getDefinition(), source);
     updatedFields = input.getPresentFields();
     for (Field key : keys) {
-      checkArgument(!key.type().isNested(), "Key column '%s' has a nested type", key.name());
       checkArgument(updatedFields.contains(key), "The input lacks key column '%s'", key.name());
     }
     // Positional names keep a column called rowid from hiding DuckDB's.

@@ -5,9 +5,9 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.file.LocalFiles;
-import io.tablelog.data.input.InputRows;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.sql.Condition;
+import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.rewrite.FileRewrite;
 import io.tablelog.jobs.rewrite.Rewriter;
 import java.util.ArrayList;
@@ -27,11 +27,13 @@ final class ReplaceRewriter implements Rewriter {
     context.getSession().freezeClock();
     condition = Condition.parseText(context.getSession(), schema, conditionText);
     certainlyDeleted = condition.subset().bindToSchema(schema);
-    insertedFiles =
-        source == null
-            ? List.of()
-            : new InputRows(context.getSession(), schema, source, condition.sql())
-                .consumeQuery(context.getWriter()::writeRows);
+    if (source == null) {
+      insertedFiles = List.of();
+    } else {
+      InputRows input = new InputRows(context.getSession(), context.getDefinition(), source);
+      input.checkReplacement(condition.sql());
+      insertedFiles = input.consumeQuery(context.getWriter()::writeRows);
+    }
   }
 
   @Override

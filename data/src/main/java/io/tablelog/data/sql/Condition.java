@@ -3,6 +3,7 @@ package io.tablelog.data.sql;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Field;
@@ -12,7 +13,6 @@ import io.tablelog.data.engine.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -23,9 +23,6 @@ import java.util.function.Function;
  * @param subset matches only rows that the condition matches
  */
 public record Condition(String sql, Predicate superset, Predicate subset) {
-  private static final Set<String> RANDOM_FUNCTIONS =
-      Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
-
   /**
    * Parses and type-checks {@code text}.
    *
@@ -34,7 +31,8 @@ public record Condition(String sql, Predicate superset, Predicate subset) {
    */
   public static Condition parseText(Session session, Schema schema, String text) {
     JsonNode tree = SqlParser.parseCondition(session, text);
-    checkDependsOnlyOnRow(tree, false);
+    checkDependsOnlyOnRow(session, tree, false);
+
     // The newline ends a trailing comment.
     String sql = "(" + text + "\n)";
     Map<String, String> types =
@@ -61,15 +59,41 @@ public record Condition(String sql, Predicate superset, Predicate subset) {
   }
 
   /** A job evaluates the condition twice for a row, beside columns that the table does not have. */
-  private static void checkDependsOnlyOnRow(JsonNode node, boolean inSubquery) {
+  private static void checkDependsOnlyOnRow(Session session, JsonNode node, boolean inSubquery) {
     checkArgument(
         inSubquery || !node.path("class").asText().equals("STAR"),
         "A condition cannot use * or COLUMNS(...); name each column");
-    String function = node.path("function_name").asText();
+    String function = Ascii.toLowerCase(node.path("function_name").asText());
     checkArgument(
-        !RANDOM_FUNCTIONS.contains(function),
+        !ReadOnlyRules.RANDOM_FUNCTIONS.contains(function),
         "A condition cannot call the random function %s(); select a sample with hash(column)",
         function);
-    node.forEach(child -> checkDependsOnlyOnRow(child, inSubquery || node.has("from_table")));
+    checkArgument(
+        !node.hasNonNull("sample"),
+        "A condition cannot use SAMPLE; select a sample with hash(column)");
+    if (!inSubquery && node.has("subquery_type")) {
+      checkSubquery(session, node);
+    }
+    node.forEach(child -> checkDependsOnlyOnRow(session, child, inSubquery || node.has("cte_map")));
+  }
+
+  /**
+   * SQL resolves a name in a subquery to the inner or the outer table, whichever has it. Either
+   * mistake makes a condition true for every row, so a subquery must bind without the table.
+   */
+  private static void checkSubquery(Session session, JsonNode subquery) {
+    String remedy = "write id IN (SELECT key FROM ...), or (a, b) IN (SELECT x, y FROM ...)";
+    checkArgument(
+        !subquery.path("subquery_type").asText().contains("EXISTS"),
+        "A condition cannot use EXISTS; %s",
+        remedy);
+    try {
+      session.describeQuery(SqlParser.formatQuery(session, subquery.at("/subquery/node")));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "A subquery in a condition can use only files and their own columns (%s): %s"
+              .formatted(remedy, e.getMessage()),
+          e);
+    }
   }
 }

@@ -11,21 +11,15 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The tables that a SELECT statement reads, and the rows of each that can affect its result. */
 public final class SelectStatement {
-  /** Any other table function could read a table by name, unseen in the syntax tree. */
-  private static final Pattern SELF_CONTAINED_FUNCTION =
-      Pattern.compile("range|generate_series|unnest|read_\\w+");
-
   private final Session session;
   private final List<JsonNode> tableReferences = new ArrayList<>();
   private final IdentityHashMap<JsonNode, JsonNode> selectsByFilteredReference =
       new IdentityHashMap<>();
   private final Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-  private boolean prunable = true;
 
   /** Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. */
   public SelectStatement(Session session, String sql) {
@@ -48,7 +42,7 @@ public final class SelectStatement {
 
   /** Returns a predicate that matches every row of the table that the statement may use. */
   public Predicate derivePredicate(String tableName, Schema schema) {
-    if (!prunable || definesSubquery(tableName)) {
+    if (definesSubquery(tableName)) {
       return Predicates.alwaysTrue();
     }
     return Predicates.or(
@@ -89,11 +83,6 @@ public final class SelectStatement {
   private void visitNode(JsonNode node) {
     switch (node.path("type").asText()) {
       case "BASE_TABLE" -> tableReferences.add(node);
-      case "TABLE_FUNCTION" ->
-          prunable &=
-              SELF_CONTAINED_FUNCTION
-                  .matcher(node.at("/function/function_name").asText())
-                  .matches();
       case "SELECT_NODE" -> {
         if (!node.hasNonNull("sample")) {
           collectFilteredReferences(node.path("from_table"), node);

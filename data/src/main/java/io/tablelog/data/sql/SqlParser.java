@@ -16,7 +16,7 @@ final class SqlParser {
 
   private SqlParser() {}
 
-  /** Returns the query node of a single SELECT statement. */
+  /** Returns the query node of a single SELECT statement that only reads. */
   static ObjectNode parseSelect(Session session, String sql) {
     JsonNode result;
     try {
@@ -33,7 +33,31 @@ final class SqlParser {
             ? result.path("error_message").asText()
             : "expected a SELECT statement");
     checkArgument(result.path("statements").size() == 1, "Invalid SQL: expected one statement");
-    return (ObjectNode) result.path("statements").get(0).get("node");
+    ObjectNode select = (ObjectNode) result.path("statements").get(0).get("node");
+    ReadOnlyRules.checkTree(select, session.getDatabase().isFileAccessAllowed());
+    checkTryCasts(select);
+    return select;
+  }
+
+  /** DuckDB's optimizer removes a TRY_CAST that IS DISTINCT FROM compares with a null constant. */
+  private static void checkTryCasts(JsonNode node) {
+    if (node.path("type").asText().endsWith("DISTINCT_FROM")) {
+      List<JsonNode> operands = List.of(node.path("left"), node.path("right"));
+      checkArgument(
+          operands.stream()
+                  .noneMatch(
+                      operand ->
+                          operand.path("try_cast").asBoolean() && !mayBeNullConstant(operand))
+              || operands.stream().noneMatch(SqlParser::mayBeNullConstant),
+          "TRY_CAST(...) IS [NOT] DISTINCT FROM NULL is not supported; write IS NULL or IS NOT NULL");
+    }
+    node.forEach(SqlParser::checkTryCasts);
+  }
+
+  private static boolean mayBeNullConstant(JsonNode expression) {
+    return expression.has("literal")
+        ? expression.at("/literal/kind").asText().equals("NULL_LITERAL")
+        : expression.findValue("column_names") == null;
   }
 
   /** Returns the expression tree of a condition, which must not continue with other clauses. */
@@ -51,10 +75,12 @@ final class SqlParser {
   static String formatExpressions(Session session, List<JsonNode> expressions) {
     ObjectNode select = parseSelect(session, "SELECT 1");
     select.putArray("select_list").addAll(expressions);
-    String json = "{\"error\": false, \"statements\": [{\"node\": " + select + "}]}";
-    return session
-        .queryTexts("SELECT json_deserialize_sql(" + quoteText(json) + ")")
-        .get(0)
-        .substring("SELECT ".length());
+    return formatQuery(session, select).substring("SELECT ".length());
+  }
+
+  /** Returns the SQL of a query node. */
+  static String formatQuery(Session session, JsonNode query) {
+    String json = "{\"error\": false, \"statements\": [{\"node\": " + query + "}]}";
+    return session.queryTexts("SELECT json_deserialize_sql(" + quoteText(json) + ")").get(0);
   }
 }

@@ -1,0 +1,102 @@
+package io.tablelog.data.input;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.AbstractIterator;
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits text into CSV records, by RFC 4180 with any line endings.
+ *
+ * @param padded whether a space follows each delimiter, and so is not part of a value
+ */
+record CsvDialect(String delimiter, boolean padded) {
+  /** An unquoted empty field is null. */
+  record CsvRecord(List<@Nullable String> fields, boolean hasQuotes, long lineNumber, int length)
+      implements RecordPipeline.TextRecord {}
+
+  /**
+   * Returns the non-empty records of {@code text}, which {@code precedingLineCount} lines precede
+   * in its file.
+   */
+  Iterator<CsvRecord> readRecords(Reader text, long precedingLineCount) {
+    RecordHandler handler = new RecordHandler(padded, precedingLineCount);
+    Iterator<CsvRecord> records =
+        CsvReader.builder()
+            .fieldSeparator(delimiter)
+            .trimWhitespacesAroundQuotes(padded)
+            .allowUnclosedQuote(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .maxBufferSize(TextFiles.MAX_RECORD_LENGTH)
+            .build(handler, text)
+            .iterator();
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable CsvRecord computeNext() {
+        try {
+          return records.hasNext() ? records.next() : endOfData();
+        } catch (CsvParseException e) {
+          // The parser also wraps the failures of its reader, and a lack of memory.
+          if (e.getCause() != null) {
+            Throwables.throwIfUnchecked(e.getCause());
+          }
+          throw new IllegalArgumentException(
+              "line %s: a quoted field is not closed, a quote inside one is not doubled, or the record has over %s characters"
+                  .formatted(handler.getLineNumber(), TextFiles.MAX_RECORD_LENGTH),
+              e);
+        }
+      }
+    };
+  }
+
+  private static final class RecordHandler extends AbstractBaseCsvCallbackHandler<CsvRecord> {
+    private final boolean padded;
+    private final long precedingLineCount;
+    private List<@Nullable String> fields = new ArrayList<>();
+    private boolean hasQuotes;
+    private int recordLength;
+
+    RecordHandler(boolean padded, long precedingLineCount) {
+      this.padded = padded;
+      this.precedingLineCount = precedingLineCount;
+    }
+
+    long getLineNumber() {
+      return precedingLineCount + getStartingLineNumber();
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+      fields = new ArrayList<>(fields.size());
+      hasQuotes = false;
+      recordLength = 0;
+    }
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
+      hasQuotes |= quoted;
+      recordLength += length + 1;
+      if (recordLength > TextFiles.MAX_RECORD_LENGTH) {
+        throw new CsvParseException("recordLength=" + recordLength + " exceeds the limit");
+      }
+      int padding = padded && !quoted && index > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
+      fields.add(
+          length == padding && !quoted
+              ? null
+              : new String(buffer, offset + padding, length - padding));
+    }
+
+    @Override
+    protected CsvRecord buildRecord() {
+      return new CsvRecord(fields, hasQuotes, getLineNumber(), recordLength);
+    }
+  }
+}

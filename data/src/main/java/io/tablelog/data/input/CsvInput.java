@@ -1,0 +1,143 @@
+package io.tablelog.data.input;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterators;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.data.input.CsvDialect.CsvRecord;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A CSV file with a header. The field of a nested column holds JSON. */
+record CsvInput(Path path, Schema schema, InputOptions options) implements Input.Rows {
+  /** A field of a scalar column, in contrast to a string inside the JSON of a nested one. */
+  private record ScalarField(String text) {}
+
+  @Override
+  public String getName() {
+    return path.toString();
+  }
+
+  @Override
+  public Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink) {
+    return TextFiles.readText(
+        path, options.encoding(), text -> readRecords(text, threadCount, sink));
+  }
+
+  private Columns readRecords(
+      BufferedReader text, int threadCount, Consumer<@Nullable Object[]> sink) throws IOException {
+    FieldIndex columns = new FieldIndex(schema.getFields());
+    CsvHeader header = CsvHeader.readHeader(text, columns, options);
+    int[] indexes = matchColumns(header, columns);
+    Columns present = columns.requireColumns(indexes);
+    RowConverter converter = createConverter(header);
+    Iterator<CsvRecord> records =
+        Iterators.filter(
+            header.dialect().readRecords(text, header.lineNumber()),
+            record -> !isBlank(record, header));
+    new RecordPipeline<CsvRecord, @Nullable Object[]>(
+            records,
+            schema.getFields().size(),
+            record -> {
+              @Nullable Object[] row = arrangeFields(record, header, indexes);
+              converter.convertRow(row);
+              return row;
+            })
+        .transferRows(threadCount, sink);
+    return present;
+  }
+
+  private static int[] matchColumns(CsvHeader header, FieldIndex columns) {
+    List<String> names = header.names().stream().filter(name -> !name.isBlank()).toList();
+    try {
+      checkArgument(!names.isEmpty(), "the header is blank");
+      return columns.getIndexes(names);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "line %s: %s. This line must be the header; set --skip-lines if a title precedes it"
+              .formatted(header.lineNumber(), e.getMessage()),
+          e);
+    }
+  }
+
+  private RowConverter createConverter(CsvHeader header) {
+    TextParser fields = new TextParser(options, chooseNumberSyntax(header));
+    JsonValues json = new JsonValues(options);
+    return new RowConverter(
+        schema,
+        (type, value) ->
+            value instanceof ScalarField field
+                ? fields.parseText(type, field.text())
+                : json.convertScalar(type, value));
+  }
+
+  private NumberSyntax chooseNumberSyntax(CsvHeader header) {
+    if (options.decimalComma()) {
+      return NumberSyntax.DECLARED_COMMA;
+    }
+    if (options.decimalPoint()) {
+      return NumberSyntax.DECLARED_POINT;
+    }
+    return header.dialect().delimiter().equals(";")
+        ? NumberSyntax.UNKNOWN
+        : NumberSyntax.ASSUMED_POINT;
+  }
+
+  /**
+   * Spreadsheets write an empty row as delimiters. A line of spaces is a value only in a file of
+   * one column.
+   */
+  private static boolean isBlank(CsvRecord record, CsvHeader header) {
+    for (String field : record.fields()) {
+      if (field != null) {
+        return record.fields().size() == 1 && header.names().size() > 1 && field.isBlank();
+      }
+    }
+    return true;
+  }
+
+  /** Returns the fields in the table's order. {@code indexes} has an entry for each named field. */
+  private @Nullable Object[] arrangeFields(CsvRecord record, CsvHeader header, int[] indexes) {
+    List<String> names = header.names();
+    checkArgument(
+        record.fields().size() == names.size(),
+        "the record has %s fields, but the header has %s",
+        record.fields().size(),
+        names.size());
+    checkArgument(
+        !header.isRepeatedBy(record),
+        "the record repeats the header; pass concatenated files separately. In a file of one column, quote either the name or an equal value");
+    @Nullable Object[] row = new Object[schema.getFields().size()];
+    int namedCount = 0;
+    for (int position = 0; position < names.size(); position++) {
+      String field = record.fields().get(position);
+      if (names.get(position).isBlank()) {
+        checkArgument(
+            field == null || field.isBlank(),
+            "field %s has a value, but no name in the header",
+            position + 1);
+      } else {
+        int index = indexes[namedCount++];
+        row[index] = parseField(schema.getFields().get(index), field);
+      }
+    }
+    return row;
+  }
+
+  private @Nullable Object parseField(Field column, @Nullable String field) {
+    if (field == null || (!field.isEmpty() && field.equals(options.nullText()))) {
+      return null;
+    }
+    try {
+      return column.type().isNested() ? JsonValues.parseJson(field) : new ScalarField(field);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidValueException(column, e);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.tablelog.data.input;
+
+import io.tablelog.core.schema.Field;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One file of a {@link RowSource}, or its Java rows. */
+public sealed interface Input {
+  /** Returns the name for error messages. */
+  String getName();
+
+  /** A Parquet file, which the engine reads itself. */
+  record Parquet(Path path) implements Input {
+    @Override
+    public String getName() {
+      return path.toString();
+    }
+  }
+
+  /** Rows that are parsed and converted in Java. */
+  sealed interface Rows extends Input permits CsvInput, JsonLinesInput, JavaInput {
+    /**
+     * Passes each row to {@code sink}, in order, on the calling thread and in bounded memory.
+     *
+     * <p>A row is a new array with a value for each column of the table. A scalar has the class
+     * that {@link io.tablelog.core.schema.Value#toObject} returns, a list is a {@code List}, a map
+     * is a {@code Map}, and a struct is the {@code List} of its members.
+     *
+     * @param threadCount the limit on the threads that convert text
+     * @throws IllegalArgumentException with the name, row and column of the first invalid value
+     */
+    Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink);
+  }
+
+  /**
+   * The columns of an input.
+   *
+   * @param present the columns that it names; empty only for a JSON Lines file without a key
+   * @param ambiguous those that only some JSON lines have, unless an omitted one is declared null
+   */
+  record Columns(Set<Field> present, Set<Field> ambiguous) {
+    public Columns(Collection<Field> present) {
+      this(Set.copyOf(present), Set.of());
+    }
+  }
+}

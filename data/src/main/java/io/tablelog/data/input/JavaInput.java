@@ -1,0 +1,90 @@
+package io.tablelog.data.input;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a Java program. They are converted on the calling thread, because it may reuse them.
+ */
+record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows)
+    implements Input.Rows {
+  private static final TextParser TEXT = new TextParser(InputOptions.DEFAULT, NumberSyntax.JSON);
+  private static final int MAX_YEAR = 9999;
+
+  @Override
+  public String getName() {
+    return "Input";
+  }
+
+  @Override
+  public Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink) {
+    try {
+      FieldIndex columns = new FieldIndex(schema.getFields());
+      int[] indexes = columns.getIndexes(columnNames);
+      Columns present = columns.requireColumns(indexes);
+      RowConverter converter = new RowConverter(schema, JavaInput::convertScalar);
+      long rowNumber = 0;
+      for (List<?> row : rows) {
+        rowNumber++;
+        checkArgument(
+            row.size() == indexes.length,
+            "row %s has %s values, expected %s",
+            rowNumber,
+            row.size(),
+            indexes.length);
+        @Nullable Object[] values = columns.arrangeValues(indexes, row);
+        try {
+          converter.convertRow(values);
+        } catch (InvalidValueException e) {
+          throw e.addLocation("row " + rowNumber);
+        }
+        sink.accept(values);
+      }
+      return present;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(getName() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static @Nullable Object convertScalar(Type type, Object object) {
+    if (type == PrimitiveType.STRING && object instanceof CharSequence) {
+      return TEXT.parseText(type, object.toString());
+    }
+    if (type.isFloatingPoint() && object instanceof Number number) {
+      return convertFloatingPoint(type, number);
+    }
+    Object value = Value.of(type, object).toObject(type);
+    if ((value instanceof Instant instant ? instant.atOffset(ZoneOffset.UTC) : value)
+        instanceof TemporalAccessor time) {
+      int year = time.get(ChronoField.YEAR);
+      checkArgument(
+          year >= 0 && year <= MAX_YEAR, "the year of %s is not between 0 and %s", value, MAX_YEAR);
+    }
+    return value;
+  }
+
+  private static @Nullable Object convertFloatingPoint(Type type, Number number) {
+    if (!(number instanceof Double || number instanceof Float)) {
+      return TEXT.parseText(type, number.toString());
+    }
+    if (type == PrimitiveType.DOUBLE) {
+      return number.doubleValue();
+    }
+    checkArgument(
+        Double.compare(number.floatValue(), number.doubleValue()) == 0,
+        "Type float cannot represent %s exactly",
+        number);
+    return number.floatValue();
+  }
+}

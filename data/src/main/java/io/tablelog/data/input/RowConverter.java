@@ -1,0 +1,115 @@
+package io.tablelog.data.input;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the structure and the nullability of rows, and has their scalars converted. Thread-safe.
+ */
+final class RowConverter {
+  private final List<Field> columns;
+  private final ScalarConverter scalars;
+  private final Map<Integer, FieldIndex> membersByStructId = new HashMap<>();
+
+  /** Converts a value to a scalar type, or throws {@link IllegalArgumentException}. */
+  @FunctionalInterface
+  interface ScalarConverter {
+    @Nullable Object convertScalar(Type type, Object value);
+  }
+
+  RowConverter(Schema schema, ScalarConverter scalars) {
+    this.columns = schema.getFields();
+    this.scalars = scalars;
+    for (Field field : schema.getFieldsById().values()) {
+      if (field.type() instanceof StructType struct) {
+        membersByStructId.put(field.id(), new FieldIndex(struct.fields()));
+      }
+    }
+  }
+
+  /**
+   * Replaces each value of {@code row} with the form that {@link Input.Rows#readRows} describes.
+   */
+  void convertRow(@Nullable Object[] row) {
+    convertValues(columns, row);
+  }
+
+  private void convertValues(List<Field> fields, @Nullable Object[] values) {
+    for (int index = 0; index < values.length; index++) {
+      values[index] = convertValue(fields.get(index), values[index]);
+    }
+  }
+
+  private @Nullable Object convertValue(Field field, @Nullable Object value) {
+    try {
+      Object converted = null;
+      if (value != null) {
+        converted =
+            field.type().isNested()
+                ? convertContainer(field, value)
+                : scalars.convertScalar(field.type(), value);
+      }
+      checkArgument(
+          converted != null || field.nullable(),
+          "the value is null, but the column is not nullable");
+      return converted;
+    } catch (IllegalArgumentException e) {
+      throw new InvalidValueException(field, e);
+    }
+  }
+
+  private Object convertContainer(Field field, Object value) {
+    Type type = field.type();
+    if (type instanceof ListType list && value instanceof Collection<?> elements) {
+      List<@Nullable Object> converted = new ArrayList<>(elements.size());
+      elements.forEach(element -> converted.add(convertValue(list.element(), element)));
+      return converted;
+    }
+    if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
+      return convertMap(map, entries);
+    }
+    if (type instanceof StructType struct && value instanceof Map<?, ?> members) {
+      FieldIndex index = requireNonNull(membersByStructId.get(field.id()));
+      @Nullable Object[] values =
+          index.arrangeValues(index.getIndexes(members.keySet()), members.values());
+      convertValues(struct.fields(), values);
+      return Arrays.asList(values);
+    }
+    throw InvalidValueException.createMismatch(
+        value,
+        type,
+        type instanceof ListType ? "expected an array" : "expected an object or a map");
+  }
+
+  private Map<Object, @Nullable Object> convertMap(MapType type, Map<?, ?> entries) {
+    Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
+    Set<Value> keys = new HashSet<>();
+    for (Map.Entry<?, ?> entry : entries.entrySet()) {
+      Object key = requireNonNull(convertValue(type.key(), entry.getKey()));
+      checkArgument(
+          keys.add(Value.of(type.key().type(), key)),
+          "the key '%s' equals an earlier key",
+          entry.getKey());
+      converted.put(key, convertValue(type.value(), entry.getValue()));
+    }
+    return converted;
+  }
+}

@@ -1,0 +1,192 @@
+package io.tablelog.data.staging;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.engine.Session;
+import io.tablelog.data.engine.Sql;
+import io.tablelog.data.input.Input;
+import io.tablelog.data.input.RowSource;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The rows of a {@link RowSource} as a query with a table's columns and types. */
+public final class InputRows {
+  /** The limit on a table's fields, nested ones included. DuckDB allocates buffers for each. */
+  private static final int MAX_FIELD_COUNT = 4096;
+
+  /** The limit on the partitions of one input, each of which needs a file. */
+  private static final int MAX_PARTITION_COUNT = 10_000;
+
+  private final Session session;
+  private final Schema schema;
+  private final StagingTable staged;
+  private final List<Part> parts = new ArrayList<>();
+  private final Map<ParquetLayout, List<Path>> parquetPaths = new LinkedHashMap<>();
+
+  private record Part(String name, Input.Columns columns, String query) {}
+
+  /**
+   * Reads the text files and Java rows of {@code source}, and the footers of its Parquet files.
+   *
+   * @throws IllegalArgumentException if the input is invalid or exceeds a limit
+   */
+  public InputRows(Session session, TableDefinition definition, RowSource source) {
+    this.schema = definition.getSchema();
+    int fieldCount = schema.getFieldsById().size();
+    checkArgument(
+        fieldCount <= MAX_FIELD_COUNT,
+        "The table has %s columns and nested fields, but the limit for a write is %s",
+        fieldCount,
+        MAX_FIELD_COUNT);
+    this.session = session;
+    this.staged = new StagingTable(session, schema);
+    for (Input input : source.openInputs(schema)) {
+      parts.add(
+          input instanceof Input.Rows rows
+              ? stageRows(rows)
+              : addParquet(((Input.Parquet) input).path()));
+    }
+    checkPartitionCount(definition.getPartitionFields());
+  }
+
+  private Part stageRows(Input.Rows rows) {
+    long offset = staged.getRowCount();
+    Input.Columns columns = staged.appendRows(rows);
+    return new Part(
+        rows.getName(),
+        columns,
+        "%s LIMIT %s OFFSET %s"
+            .formatted(staged.selectRows(), staged.getRowCount() - offset, offset));
+  }
+
+  private Part addParquet(Path path) {
+    ParquetLayout layout = ParquetLayout.describeFile(session, schema, path);
+    parquetPaths.computeIfAbsent(layout, unused -> new ArrayList<>()).add(path);
+    return new Part(
+        path.toString(),
+        new Input.Columns(layout.columns().keySet()),
+        layout.selectRows(List.of(path)));
+  }
+
+  private void checkPartitionCount(List<Field> partitionFields) {
+    if (partitionFields.isEmpty()) {
+      return;
+    }
+    String names = Sql.joinNames(partitionFields);
+    String query =
+        "SELECT count(*) FROM (SELECT DISTINCT %s FROM (%s))".formatted(names, selectRows());
+    long partitionCount = Long.parseLong(queryTexts(query).get(0));
+    checkArgument(
+        partitionCount <= MAX_PARTITION_COUNT,
+        "The input has %s partitions of (%s), but the limit for one write is %s; split the input, or partition by a column with fewer values",
+        partitionCount,
+        names,
+        MAX_PARTITION_COUNT);
+  }
+
+  /**
+   * Returns the columns that a merge updates, which every row must have. An empty input lacks none.
+   */
+  public Set<Field> getPresentFields() {
+    List<Part> named = parts.stream().filter(part -> !isEmptyText(part)).toList();
+    for (Part part : named) {
+      checkArgument(
+          part.columns().ambiguous().isEmpty(),
+          "%s: only some lines have the columns %s. Set --omitted-as-null to erase the omitted values, or merge lines with different columns separately to keep them",
+          part.name(),
+          part.columns().ambiguous().stream().map(Field::name).toList());
+      checkArgument(
+          part.columns().equals(named.get(0).columns()),
+          "%s and %s have different columns",
+          named.get(0).name(),
+          part.name());
+    }
+    return named.isEmpty() ? Set.copyOf(schema.getFields()) : named.get(0).columns().present();
+  }
+
+  /** Refuses input that cannot replace the rows for which the SQL {@code condition} is true. */
+  public void checkReplacement(String condition) {
+    for (Part part : parts) {
+      checkArgument(
+          !isEmptyText(part),
+          "%s is empty, as after a failed export; use delete to remove rows without replacing them",
+          part.name());
+    }
+    if (queryTexts(
+            "SELECT 1 FROM (%s) WHERE %s IS NOT TRUE LIMIT 1".formatted(selectRows(), condition))
+        .isEmpty()) {
+      return;
+    }
+    String location = "A row";
+    for (Part part : parts) {
+      List<String> rowNumbers =
+          queryTexts(
+              "SELECT %1$s FROM (SELECT *, row_number() OVER () AS %1$s FROM (%2$s)) WHERE %3$s IS NOT TRUE LIMIT 1"
+                  .formatted(ParquetLayout.ROW_NUMBER, part.query(), condition));
+      if (!rowNumbers.isEmpty()) {
+        location = part.name() + ": row " + rowNumbers.get(0);
+        break;
+      }
+    }
+    throw new IllegalArgumentException(
+        location + " does not satisfy " + condition.replace("\n", ""));
+  }
+
+  /** Returns whether {@code part} has neither a header nor a row. */
+  private boolean isEmptyText(Part part) {
+    return part.columns().present().isEmpty()
+        && queryTexts("SELECT 1 FROM (" + part.query() + ") LIMIT 1").isEmpty();
+  }
+
+  /**
+   * Passes the query, in which a missing column is null, to {@code consumer}, and then frees the
+   * rows.
+   *
+   * @throws IllegalArgumentException with the file, row and column of a value that does not fit
+   */
+  @CanIgnoreReturnValue
+  public <T> T consumeQuery(Function<String, T> consumer) {
+    T result = runQuery(selectRows(), consumer);
+    staged.dropTable();
+    return result;
+  }
+
+  private String selectRows() {
+    List<String> queries = new ArrayList<>();
+    parquetPaths.forEach((layout, paths) -> queries.add(layout.selectRows(paths)));
+    if (queries.isEmpty() || staged.getRowCount() > 0) {
+      queries.add(staged.selectRows());
+    }
+    return Sql.unionQueries(queries);
+  }
+
+  private List<String> queryTexts(String query) {
+    return runQuery(query, session::queryTexts);
+  }
+
+  private <T> T runQuery(String query, Function<String, T> runner) {
+    try {
+      return runner.apply(query);
+    } catch (IllegalArgumentException | TablelogException e) {
+      if (e.getCause() instanceof SQLException) {
+        // The failure may have aborted this session's transaction.
+        try (Session diagnosis = session.getDatabase().openSession()) {
+          parquetPaths.forEach(
+              (layout, paths) -> paths.forEach(path -> layout.checkRows(diagnosis, path)));
+        }
+      }
+      throw e;
+    }
+  }
+}

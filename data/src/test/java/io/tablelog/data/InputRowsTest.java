@@ -1,0 +1,168 @@
+package io.tablelog.data;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Type;
+import io.tablelog.data.input.InputOptions;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.Job;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How jobs treat their input as a whole. */
+class InputRowsTest extends WarehouseTest {
+  private static final List<String> KEY = List.of("id");
+
+  @Test
+  void mergesOmittedFieldsOnlyIfDeclaredNull() throws IOException {
+    Table table = createTable("id int, a string, b string, c string");
+    appendRows(table, List.of(1, "a", "b", "c"), List.of(2, "a", "b", "c"));
+    List<Path> files =
+        List.of(writeFile("a.jsonl", "{\"id\":1,\"a\":\"A\"}\n{\"id\":2,\"b\":\"B\"}\n"));
+    assertThatThrownBy(engine.mergeRows(table, RowSource.ofFiles(files), KEY)::commitWithoutBatchId)
+        .hasMessageContainingAll("[a, b]", "--omitted-as-null");
+    engine
+        .mergeRows(
+            table, RowSource.ofFiles(files, InputOptions.DEFAULT.withOmittedAsNull(true)), KEY)
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1|A|NULL|c", "2|NULL|B|c");
+  }
+
+  @Test
+  void overwritesWithNoRowsOnlyFromFileWithHeader() throws IOException {
+    Table table = createTable("id int");
+    appendRows(table, List.of(1));
+    RowSource empty = RowSource.ofFiles(List.of(writeFile("a.jsonl", "")));
+    assertThatThrownBy(engine.overwriteRows(table, empty, "true")::commitWithoutBatchId)
+        .hasMessageContaining("a.jsonl is empty");
+    engine.mergeRows(table, empty, KEY).commitWithoutBatchId();
+    engine.appendRows(table, empty).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1");
+    engine
+        .overwriteRows(table, RowSource.ofFiles(List.of(writeFile("a.csv", "id\n"))), "true")
+        .commitWithoutBatchId();
+    assertThat(readTable()).isEmpty();
+  }
+
+  @Test
+  void readsDeeplyNestedValuesFromTextAndParquet() throws Exception {
+    Table table = createTable("a " + "list<struct<a ".repeat(5) + "int" + ">>".repeat(5));
+    String expected = "[{'a': ".repeat(5) + 1 + "}]".repeat(5);
+    appendFile(table, writeFile("a.jsonl", "{\"a\":" + expected.replace('\'', '"') + "}"));
+    appendFile(table, writeParquet("a.parquet", "SELECT " + expected + " AS a"));
+    assertThat(readTable()).containsExactly(expected, expected);
+  }
+
+  @Test
+  void keepsRandomNestedValuesAcrossChunks() {
+    Table table =
+        createTable(
+            "a list<struct<b list<string>, c struct<d timestamp, e decimal(20, 2)>>>, f map<string, list<timestamp>>,"
+                + " g struct<h struct<i string, j struct<k string>>, l list<string>, m map<string, struct<n string>>, o struct<p string>>");
+    Random random = new Random(1);
+    List<Field> fields = table.getDefinition().getSchema().getFields();
+    List<List<Object>> rows =
+        Stream.generate(
+                () -> fields.stream().map(field -> generateValue(random, field.type())).toList())
+            .limit(10_000)
+            .toList();
+    engine.appendRows(table, RowSource.ofRows(rows)).commitWithoutBatchId();
+    assertThat(queryRows("FROM t"))
+        .zipSatisfy(rows, (actual, expected) -> assertThat(actual).isEqualTo(expected));
+  }
+
+  private static Object generateValue(Random random, Type type) {
+    if (random.nextInt(5) == 0) {
+      return null;
+    }
+    if (type instanceof ListType list) {
+      return Stream.generate(() -> generateValue(random, list.element().type()))
+          .limit(random.nextInt(6))
+          .toList();
+    }
+    if (type.isNested()) {
+      Map<String, Object> entries = new LinkedHashMap<>();
+      if (type instanceof MapType map) {
+        random
+            .ints(random.nextInt(4))
+            .forEach(key -> entries.put("k" + key, generateValue(random, map.value().type())));
+      } else {
+        type.getChildren()
+            .forEach(member -> entries.put(member.name(), generateValue(random, member.type())));
+      }
+      return entries;
+    }
+    if (type instanceof DecimalType) {
+      return BigDecimal.valueOf(random.nextLong(), 2);
+    }
+    return type == PrimitiveType.STRING
+        ? "é".repeat(random.nextInt(10))
+        : Instant.ofEpochSecond(random.nextInt(), 1000);
+  }
+
+  @Test
+  void groupsEqualShortStringsAcrossChunks() {
+    Table table = createTable("tag string", "tag");
+    List<List<String>> rows =
+        new Random(1).ints(10_000, 0, 14).mapToObj(length -> List.of("x".repeat(length))).toList();
+    engine
+        .overwriteRows(table, RowSource.ofRows(rows), "tag = repeat('x', length(tag))")
+        .commitWithoutBatchId();
+    assertThat(listFiles(table)).hasSize(14);
+  }
+
+  @Test
+  void refusesTooManyColumns() {
+    Table table =
+        createTable(IntStream.range(0, 4097).mapToObj("c%d int"::formatted).collect(joining(",")));
+    assertThatThrownBy(() -> appendRows(table))
+        .hasMessageContaining("the limit for a write is 4096");
+  }
+
+  @Test
+  void refusesTooManyPartitions() throws Exception {
+    Table table = createTable("id bigint", "id");
+    Path path = writeParquet("a.parquet", "FROM range(100000) r(id)");
+    assertThatThrownBy(() -> appendFile(table, path))
+        .hasMessageContainingAll("100000 partitions", "limit");
+  }
+
+  @Test
+  void refusesToRestartOnExhaustedIterable() {
+    Table table = createTable("id int");
+    Iterator<List<Integer>> iterator = List.of(List.of(1)).iterator();
+    Iterable<List<Integer>> singleUse = () -> iterator;
+    Job job = engine.overwriteRows(table, RowSource.ofRows(singleUse), "true");
+    job.commitWithoutBatchId();
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContaining("exhausted");
+    assertThat(readTable()).containsExactly("1");
+  }
+
+  @Test
+  void neverMovesPositionalValuesToOtherColumns() {
+    Table table = createTable("a int, b int");
+    Job job = engine.appendRows(table, createSource(List.of(1, 2)));
+    job.commitWithoutBatchId();
+    table.alterTable(SchemaChange.dropColumn("a"), SchemaChange.addColumn("c", PrimitiveType.INT));
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContaining("no column 'a'");
+  }
+}

@@ -1,0 +1,94 @@
+package io.tablelog.data;
+
+import static io.tablelog.data.engine.Sql.quoteText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What queries and conditions may do. */
+class UserSqlTest extends WarehouseTest {
+  private Table table;
+
+  @BeforeEach
+  void createRows() {
+    table = createTable("id bigint");
+    appendRows(table, List.of(1), List.of(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM enable_profiling(format = 'json', save_location = $file)",
+        "FROM system.main.\"ENABLE_PROFILING\"(format = 'json', save_location = $file)",
+        "FROM query($$FROM enable_profiling(format = 'json', save_location = $file)$$)",
+        "WITH c AS (COPY (SELECT 1) TO $file) FROM c",
+        "WITH c AS (DELETE FROM t RETURNING id) FROM c",
+        "SELECT setseed(0.5)"
+      })
+  void refusesSqlWithSideEffects(String template) throws IOException {
+    Path notes = writeFile("notes.json", "kept");
+    String sql = template.replace("$file", quoteText(notes.toString()));
+    assertThatThrownBy(() -> queryRows(sql)).hasMessageContaining("can only read");
+    assertThatThrownBy(engine.deleteRows(table, "id IN (" + sql + ")")::commitWithoutBatchId)
+        .hasMessageContaining("can only read");
+    assertThat(notes).hasContent("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"FROM $file", "FROM read_text($file)", "DESCRIBE $file", "SUMMARIZE $file"})
+  void readsFilesOnlyIfAllowed(String template) throws IOException {
+    String sql =
+        template.replace("$file", quoteText(writeFile("private.csv", "a\n1\n").toString()));
+    assertThat(queryRows(sql)).hasSize(1);
+    try (DataEngine restricted = DataEngine.builder().setTemporaryDirectory(directory).build()) {
+      assertThatThrownBy(() -> restricted.runQuery(catalog, sql))
+          .hasMessageContaining("setFileAccessAllowed");
+      assertThat(restricted.runQuery(catalog, "FROM t, range(2)").readAllRows()).hasSize(4);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id IN (SELECT id FROM $file)",
+        "id IN (SELECT user_id FROM $file UNION SELECT (SELECT id))",
+        "(SELECT max(user_id + id) FROM $file) IN (SELECT 2)",
+        "EXISTS (FROM $file k(id) WHERE k.id = id)"
+      })
+  void refusesSubqueryThatCouldConfuseColumns(String template) throws IOException {
+    String file = quoteText(writeFile("keys.csv", "user_id\n1\n").toString());
+    assertThatThrownBy(
+            engine.deleteRows(table, template.replace("$file", file))::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("write id IN (SELECT");
+    engine
+        .deleteRows(table, "(id, 0) IN (SELECT user_id, 0 FROM " + file + ")")
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("2");
+  }
+
+  @Test
+  void refusesTryCastThatOptimizerWouldRemove() {
+    assertThatThrownBy(() -> queryRows("FROM t WHERE TRY_CAST(id AS DATE) IS DISTINCT FROM NULL"))
+        .hasMessageContaining("write IS NULL");
+    assertThatThrownBy(
+            engine.deleteRows(table, "NULL::DATE IS NOT DISTINCT FROM TRY_CAST(id AS DATE)")
+                ::commitWithoutBatchId)
+        .hasMessageContaining("write IS NULL");
+    assertThat(queryRows("FROM t WHERE TRY_CAST(id AS DATE) IS NOT NULL")).isEmpty();
+    assertThat(
+            queryRows(
+                "FROM (SELECT TRY_CAST(id AS DATE) AS d FROM t) WHERE d IS DISTINCT FROM NULL"))
+        .isEmpty();
+    assertThat(queryRows("FROM t WHERE TRY_CAST(id AS INT) IS DISTINCT FROM 1")).hasSize(1);
+  }
+}
