@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.IncompleteCompactionException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -55,6 +61,40 @@ class CompactionTest extends WarehouseTest {
 
     assertThat(result.removed().fileCount()).isEqualTo(2);
     assertThat(readTable()).containsExactly("2|b", "3|a", "4|b");
+  }
+
+  @Test
+  void returnsToDeferredPartitionThatHasNotChanged() {
+    Table table = createTable("id int, tag string", "tag");
+    appendRows(table, List.of(1, "a"));
+    appendRows(table, List.of(2, "a"));
+    Compactor compactor = engine.createCompactor(table, CompactionOptions.DEFAULT);
+    try (Transaction job = table.beginTransaction()) {
+      job.declareRewrite(Predicates.equal("tag", "a"));
+      assertThat(compactor.runPass().deferredPartitionCount()).isEqualTo(1);
+      job.commitWithoutBatchId();
+    }
+    assertThat(compactor.runPass().removed().fileCount()).isEqualTo(2);
+  }
+
+  @Test
+  void compactsOtherPartitionsBesideUnreadableFile() throws IOException {
+    Table table = createTable("tag string", "tag");
+    appendRows(table, List.of("a"), List.of("b"), List.of("c"));
+    appendRows(table, List.of("a"), List.of("b"), List.of("c"));
+    DataFile damaged = table.getSnapshot().scanFiles(Predicates.equal("tag", "b")).get(0);
+    Path path = Path.of(table.getLocation(damaged));
+    byte[] original = Files.readAllBytes(path);
+    Files.writeString(path, "damaged");
+    Compactor compactor = engine.createCompactor(table, CompactionOptions.DEFAULT);
+
+    assertThatThrownBy(compactor::runPass)
+        .isInstanceOf(IncompleteCompactionException.class)
+        .hasMessageContaining(damaged.getPath());
+    assertThat(listFiles(table)).hasSize(4).contains(damaged);
+    Files.write(path, original);
+    assertThat(compactor.runPass().removed().fileCount()).isEqualTo(2);
+    assertThat(readTable()).containsExactly("a", "a", "b", "b", "c", "c");
   }
 
   @Test

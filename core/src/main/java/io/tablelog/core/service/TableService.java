@@ -7,6 +7,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ConflictResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * {@link ServiceException}. Every request may be sent again, to any implementation.
  */
 public interface TableService {
+  /** The longest time for which one reservation may delay other writers. */
+  Duration MAX_RESERVATION = Duration.ofMinutes(2);
+
   /** Appends the request's record to the log, unless it is a duplicate or must be refused. */
   CompletableFuture<CommitResponse> submitCommit(CommitRequest request);
 

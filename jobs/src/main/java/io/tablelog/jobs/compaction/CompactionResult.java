@@ -7,7 +7,7 @@ import io.tablelog.client.FileTotals;
  *
  * @param version the last version committed, or the version read if there was nothing to do
  * @param deferredPartitionCount the partitions left for a later pass, because a running job has
- *     declared them or has replaced some of their files
+ *     declared them or has replaced some of their files, or a file is unreadable
  */
 public record CompactionResult(
     long version,

@@ -1,6 +1,9 @@
 package io.tablelog.jobs.compaction;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.CommitOutcomeUnknownException;
@@ -41,6 +44,9 @@ public final class Compactor {
   private static final long MAX_COMMIT_BYTE_COUNT = 4L << 30;
   private static final long MAX_COMMIT_FILE_COUNT = 10_000;
 
+  /** More failures in one pass suggest a cause that no file has, such as a full disk. */
+  private static final int MAX_FAILED_GROUP_COUNT = 100;
+
   private final Table table;
   private final GroupRewriter rewriter;
   private final ProgressListener progress;
@@ -66,7 +72,12 @@ public final class Compactor {
     this.progress = progress;
   }
 
-  /** Runs one pass, as a series of commits of bounded size. */
+  /**
+   * Runs one pass, as a series of commits of bounded size.
+   *
+   * @throws IncompleteCompactionException if some groups cannot be rewritten; the others are
+   *     committed
+   */
   public CompactionResult runPass() {
     Snapshot snapshot = table.getSnapshot();
     options.sortColumns().forEach(snapshot.getDefinition().getSchema()::getField);
@@ -85,40 +96,53 @@ public final class Compactor {
     deferredPartitions.clear();
     deferredPartitions.addAll(pass.deferred);
     options = options.withRewriteAll(false);
-    return new CompactionResult(
-        pass.version,
-        pass.commitCount,
-        FileGroups.computeTotals(pass.added),
-        FileGroups.computeTotals(pass.removed),
-        pass.deferred.size());
+    CompactionResult result =
+        new CompactionResult(
+            pass.version,
+            pass.commitCount,
+            FileGroups.computeTotals(pass.added),
+            FileGroups.computeTotals(pass.removed),
+            pass.deferred.size());
+    if (!pass.failures.isEmpty()) {
+      throw new IncompleteCompactionException(result, pass.failures);
+    }
+    return result;
   }
 
   /**
    * Runs a pass every {@code interval} until the thread is interrupted. A pass that fails because
-   * of storage, a server or its lease is logged and repeated.
+   * of storage, a server, its lease or an unreadable file is logged and repeated.
    */
   public void runContinuously(Duration interval, Consumer<CompactionResult> listener)
       throws InterruptedException {
+    checkArgument(
+        !interval.isNegative() && !interval.isZero(), "interval=%s is not positive", interval);
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       try {
         listener.accept(runPass());
-      } catch (TableUnavailableException
-          | CommitOutcomeUnknownException
-          | LeaseClosedException
-          | VersionUnavailableException
-          | StorageException e) {
-        LOG.warn(
-            "Compaction of table {} failed and will be repeated: {}",
-            table.getName(),
-            e.getMessage());
       } catch (RuntimeException e) {
-        if (!Thread.currentThread().isInterrupted()) {
+        if (isTransient(e)
+            || e instanceof IncompleteCompactionException
+            || e instanceof StorageException) {
+          LOG.warn(
+              "Compaction of table {} failed and will be repeated: {}",
+              table.getName(),
+              e.getMessage());
+        } else if (!Thread.currentThread().isInterrupted()) {
           throw e;
         }
       }
       Thread.sleep(Math.max(0, interval.minus(stopwatch.elapsed()).toMillis()));
     }
+  }
+
+  private static boolean isTransient(RuntimeException failure) {
+    return failure instanceof TableUnavailableException
+        || failure instanceof CommitOutcomeUnknownException
+        || failure instanceof LeaseClosedException
+        || failure instanceof VersionUnavailableException
+        || (failure instanceof StorageException storage && storage.isRetryable());
   }
 
   private Predicate findChangedPartitions(Snapshot snapshot) {
@@ -150,6 +174,7 @@ public final class Compactor {
     private final List<DataFile> added = new ArrayList<>();
     private final List<DataFile> removed = new ArrayList<>();
     private final Set<Partition> deferred = new HashSet<>();
+    private final List<RuntimeException> failures = new ArrayList<>();
     private long version;
     private int commitCount;
 
@@ -177,10 +202,31 @@ public final class Compactor {
           // A job that began during the rewrite would have to redo the inputs.
           commitRewrites(
               transaction,
-              omitDeclared(
-                  rewriter.rewriteGroups(transaction, groups, options), FileRewrite::inputs));
+              omitDeclared(rewriteReadableGroups(transaction, groups), FileRewrite::inputs));
         }
       }
+    }
+
+    /** Bisects {@code groups} after a failure, and defers each group that fails by itself. */
+    private List<FileRewrite> rewriteReadableGroups(
+        Transaction transaction, List<List<DataFile>> groups) {
+      try {
+        return rewriter.rewriteGroups(transaction, groups, options);
+      } catch (RuntimeException e) {
+        if (isTransient(e)
+            || Thread.currentThread().isInterrupted()
+            || failures.size() == MAX_FAILED_GROUP_COUNT) {
+          throw e;
+        }
+        if (groups.size() == 1) {
+          failures.add(e);
+          deferred.add(groups.get(0).get(0).getPartition());
+          return List.of();
+        }
+      }
+      return Lists.partition(groups, (groups.size() + 1) / 2).stream()
+          .flatMap(half -> rewriteReadableGroups(transaction, half).stream())
+          .toList();
     }
 
     /** Commits the rewrites whose inputs no other job has removed. */

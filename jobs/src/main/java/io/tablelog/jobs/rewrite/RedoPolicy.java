@@ -2,6 +2,7 @@ package io.tablelog.jobs.rewrite;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.service.TableService;
 import java.io.Serializable;
 import java.time.Duration;
 
@@ -20,6 +21,11 @@ public record RedoPolicy(Duration reservation, int maxRoundCount) implements Ser
 
   public RedoPolicy {
     checkArgument(!reservation.isNegative(), "reservation=%s is negative", reservation);
+    checkArgument(
+        reservation.compareTo(TableService.MAX_RESERVATION) <= 0,
+        "A reservation of %s ms exceeds the limit of %s s",
+        reservation.toMillis(),
+        TableService.MAX_RESERVATION.toSeconds());
     checkArgument(maxRoundCount >= 1, "maxRoundCount=%s is less than 1", maxRoundCount);
   }
 

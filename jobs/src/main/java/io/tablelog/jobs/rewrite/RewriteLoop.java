@@ -1,6 +1,7 @@
 package io.tablelog.jobs.rewrite;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
@@ -47,7 +48,7 @@ public final class RewriteLoop {
   private List<DataFile> insertedFiles = List.of();
   private int reservationCount;
 
-  private RewriteLoop(Transaction transaction, Rewriter rewriter, RedoPolicy policy) {
+  RewriteLoop(Transaction transaction, Rewriter rewriter, RedoPolicy policy) {
     this.transaction = transaction;
     this.rewriter = rewriter;
     this.policy = policy;
@@ -63,16 +64,16 @@ public final class RewriteLoop {
    */
   public static JobResult runJob(
       Transaction transaction, Rewriter rewriter, RedoPolicy policy, @Nullable BatchId batch) {
-    return new RewriteLoop(transaction, rewriter, policy).runRounds(batch);
+    return new RewriteLoop(transaction, rewriter, policy).runRounds(batch, Ticker.systemTicker());
   }
 
-  private JobResult runRounds(@Nullable BatchId batch) {
+  JobResult runRounds(@Nullable BatchId batch, Ticker ticker) {
     Predicate predicate = rewriter.getReadPredicate();
     transaction.declareRewrite(predicate);
     pendingFiles.addAll(transaction.scanFiles(predicate));
     boolean reserved = false;
     for (int round = 1; ; round++) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
+      Stopwatch stopwatch = Stopwatch.createStarted(ticker);
       processPendingFiles();
       Duration elapsed = stopwatch.elapsed();
       boolean lastRound = round == policy.maxRoundCount();

@@ -1,0 +1,20 @@
+package io.tablelog.jobs.compaction;
+
+import io.tablelog.client.TablelogException;
+import java.util.List;
+
+/** A compaction pass could not rewrite some groups of files. It has committed the others. */
+public final class IncompleteCompactionException extends TablelogException {
+  private static final long serialVersionUID = 1;
+
+  IncompleteCompactionException(CompactionResult result, List<RuntimeException> failures) {
+    super(
+        "Compaction replaced %s files with %s, but could not rewrite %s of its groups. The first failure was: %s"
+            .formatted(
+                result.removed().fileCount(),
+                result.added().fileCount(),
+                failures.size(),
+                failures.get(0).getMessage()),
+        failures.get(0));
+  }
+}
