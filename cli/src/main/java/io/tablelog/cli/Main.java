@@ -150,6 +150,11 @@ public final class Main implements Invocation {
                     Main.class.getPackage().getImplementationVersion(), "(development build)"));
     commandLine
         .registerConverter(Duration.class, Main::convertDuration)
+        .setExecutionStrategy(
+            parsed -> {
+              ArgumentRules.checkArguments(parsed, root.console);
+              return new CommandLine.RunLast().execute(parsed);
+            })
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)

@@ -2,15 +2,13 @@ package io.tablelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageTest {
@@ -91,32 +89,37 @@ class UsageTest {
     runner.runFailure(2, "--json");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          restor t --version 3 | Did you mean
+          help restor | restor
+          tables --bad-option --help | --bad-option
+          --version tables | after the subcommand
+          --timeout 1s tables --timeout 2s | --timeout is given twice
+          create u --schema=a\tint --property a=1 --property a=2 | --property a is given twice
+          compact t --interval 1m | requires --continuous
+          query VALUES(1) --version 1 | reads none
+          delete t --where true --writer-id w --batch 1 --source-id= | --source-id is empty
+          delete t --where true --no-batch-id --reserve 3m | exceeds the limit of 120 s
+          """)
+  void refusesArgumentThatWouldBeIgnored(String arguments, String expectedMessage) {
+    CommandRunner configuredRunner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.toString()));
+    configuredRunner.runText("create", "t", "--schema", "id int");
+    assertThat(configuredRunner.runFailure(2, arguments.split(" "))).contains(expectedMessage);
+  }
+
   @Test
   void namesStorageErrorWhenTimeoutExpires() throws IOException {
-    HttpServer storage =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    storage.createContext(
-        "/",
-        exchange -> {
-          exchange.sendResponseHeaders(503, -1);
-          exchange.close();
-        });
-    storage.start();
-    CommandRunner outageRunner =
-        new CommandRunner(
-            Map.of(
-                "TABLELOG_WAREHOUSE", "s3://bucket",
-                "AWS_ENDPOINT_URL", "http://127.0.0.1:" + storage.getAddress().getPort(),
-                "AWS_REGION", "us-east-1",
-                "AWS_ACCESS_KEY_ID", "test",
-                "AWS_SECRET_ACCESS_KEY", "test"));
-    try {
+    try (UnavailableStorage storage = new UnavailableStorage()) {
+      CommandRunner outageRunner = new CommandRunner(storage.getEnvironment());
       for (String arguments : new String[] {"tables --timeout 4s", "describe t --timeout 4s"}) {
         assertThat(outageRunner.runCommand(arguments.split(" ")).errorOutput())
             .contains("timeout of 4000 ms", "s3://bucket", "HTTP 503");
       }
-    } finally {
-      storage.stop(0);
     }
   }
 

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableUnavailableException;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -14,6 +16,8 @@ import io.tablelog.jobs.compaction.Compactor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -28,6 +32,8 @@ import picocli.CommandLine.Parameters;
       "  tablelog compact tags --continuous --interval 1m"
     })
 public final class CompactCommand extends EngineCommand {
+  private static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(30);
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
   private String tableName;
 
@@ -62,29 +68,59 @@ public final class CompactCommand extends EngineCommand {
       names = "--interval",
       paramLabel = "DURATION",
       description = "Between continuous passes (default: 30s).")
-  private Duration interval = Duration.ofSeconds(30);
+  private @Nullable Duration interval;
+
+  @Override
+  protected void validateArguments() {
+    checkArgument(interval == null || continuous, "--interval requires --continuous");
+    checkArgument(!getInterval().isZero(), "--interval must be positive");
+    var unused = getCompactionOptions();
+  }
 
   @Override
   void runWithEngine(Catalog catalog, DataEngine engine) throws InterruptedException {
+    if (continuous) {
+      awaitCompactor(catalog, engine)
+          .runContinuously(
+              getInterval(),
+              result -> {
+                if (result.commitCount() > 0) {
+                  getConsole().printMessage(describeResult(result));
+                }
+              });
+    } else {
+      CompactionResult result = runWithProgress(createCompactor(catalog, engine)::runPass);
+      printResult(result, describeResult(result));
+    }
+  }
+
+  private Duration getInterval() {
+    return Objects.requireNonNullElse(interval, DEFAULT_INTERVAL);
+  }
+
+  private CompactionOptions getCompactionOptions() {
+    return new CompactionOptions(
+        Predicates.alwaysTrue(),
+        Units.parseByteCount(targetSize),
+        sortColumns.stream().map(String::strip).toList(),
+        rewriteAll);
+  }
+
+  private Compactor createCompactor(Catalog catalog, DataEngine engine) {
     Table table = catalog.loadTable(tableName);
     Predicate filter = engine.parsePredicate(table.getDefinition().getSchema(), condition);
-    Compactor compactor =
-        engine.createCompactor(
-            table,
-            new CompactionOptions(
-                filter, Units.parseByteCount(targetSize), sortColumns, rewriteAll));
-    if (continuous) {
-      checkArgument(!interval.isZero(), "--interval must be positive");
-      compactor.runContinuously(
-          interval,
-          result -> {
-            if (result.commitCount() > 0) {
-              getConsole().printMessage(describeResult(result));
-            }
-          });
-    } else {
-      CompactionResult result = runWithProgress(compactor::runPass);
-      printResult(result, describeResult(result));
+    return engine.createCompactor(table, getCompactionOptions().withFilter(filter));
+  }
+
+  private Compactor awaitCompactor(Catalog catalog, DataEngine engine) throws InterruptedException {
+    while (true) {
+      try {
+        return createCompactor(catalog, engine);
+      } catch (TableUnavailableException e) {
+        getConsole()
+            .printMessage("warning: waiting for table " + tableName + ": " + e.getMessage());
+      }
+      Thread.sleep(getInterval().toMillis());
     }
   }
 

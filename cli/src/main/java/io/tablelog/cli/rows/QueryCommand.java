@@ -1,5 +1,7 @@
 package io.tablelog.cli.rows;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterators;
 import io.tablelog.cli.framework.Json;
 import io.tablelog.cli.table.VersionOptions;
@@ -40,6 +42,9 @@ public final class QueryCommand extends EngineCommand {
   void runWithEngine(Catalog catalog, DataEngine engine) {
     try (QueryResult result =
         runWithProgress(() -> engine.runQuery(catalog, sql, versionOptions::getSnapshot))) {
+      checkArgument(
+          !versionOptions.isSpecified() || !result.getScans().isEmpty(),
+          "--version and --timestamp select a version of a table, but the query reads none");
       Iterator<List<@Nullable Object>> rows =
           Iterators.transform(result.iterator(), QueryCommand::convertValues);
       if (getOptions().isJson()) {

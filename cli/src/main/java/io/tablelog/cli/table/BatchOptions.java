@@ -55,6 +55,7 @@ public final class BatchOptions {
     if (writerId == null || batchNumber == null) {
       throw new IllegalArgumentException("A batch id needs both --writer-id and --batch");
     }
+    checkArgument(!"".equals(sourceId), "--source-id is empty");
     BatchId batch = BatchId.of(writerId, batchNumber);
     return Optional.of(sourceId == null ? batch : batch.withSourceId(sourceId));
   }

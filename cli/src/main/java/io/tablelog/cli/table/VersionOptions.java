@@ -23,7 +23,7 @@ public final class VersionOptions {
           "The version that was current at a time, such as 2025-01-31T12:00:00 (UTC unless it has an offset).")
   private @Nullable String timestamp;
 
-  boolean isSpecified() {
+  public boolean isSpecified() {
     return version != null || timestamp != null;
   }
 
