@@ -54,6 +54,7 @@
     <error-prone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:AddressSelection:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:InlineFormatString:OFF -Xep:InlineMeSuggester:OFF -Xep:MissingSummary:OFF -Xep:MixedMutabilityReturnType:OFF -Xep:NonApiType:OFF -Xep:StringSplitter:OFF</error-prone.options>
     <!-- JVM options of the test process. A module may override them. -->
     <argLine>-Xmx2g</argLine>
+    <duckdb.version>2.0.0.1</duckdb.version>
   </properties>
 
   <dependencyManagement>
@@ -163,7 +164,7 @@
       <dependency>
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
-        <version>2.0.0.1</version>
+        <version>${duckdb.version}</version>
       </dependency>
       <dependency>
         <groupId>org.jspecify</groupId>

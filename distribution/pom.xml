@@ -24,6 +24,13 @@
       <groupId>io.tablelog</groupId>
       <artifactId>tablelog-bench</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>${duckdb.version}</version>
+      <classifier>nolib</classifier>
+      <scope>runtime</scope>
+    </dependency>
     <!-- These only order the build: the archive holds the shaded jars outside lib. -->
     <dependency>
       <groupId>io.tablelog</groupId>
