@@ -8,9 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,35 +71,6 @@ public final class Schema implements Serializable {
       parentIds.put(field.id(), parentId);
       indexFields(field.type().getChildren(), field.id(), depth + 1);
     }
-  }
-
-  /**
-   * Throws {@link IllegalArgumentException} if two fields have one dotted path, such as a column
-   * {@code "a.b"} and member {@code b} of a struct {@code a}. Iceberg cannot represent that.
-   */
-  public void checkDistinctPaths() {
-    Set<String> ambiguousPaths = findAmbiguousPaths();
-    checkArgument(
-        ambiguousPaths.isEmpty(),
-        "The paths %s each name two fields, which Iceberg readers cannot distinguish; rename one of each pair",
-        ambiguousPaths);
-  }
-
-  Set<String> findAmbiguousPaths() {
-    Set<String> paths = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    Set<String> ambiguousPaths = new TreeSet<>();
-    for (int fieldId : fieldsById.keySet()) {
-      String path = formatPath(fieldId);
-      if (!paths.add(path)) {
-        ambiguousPaths.add(path);
-      }
-    }
-    return ambiguousPaths;
-  }
-
-  private String formatPath(int fieldId) {
-    int parentId = getParentId(fieldId);
-    return (parentId == ROOT_ID ? "" : formatPath(parentId) + ".") + getField(fieldId).name();
   }
 
   /** Returns the top-level columns. */

@@ -67,7 +67,7 @@ public final class TableDefinition implements Serializable {
   }
 
   public static TableDefinition createDefinition(Schema schema, List<String> partitionColumnNames) {
-    schema.checkDistinctPaths();
+    PortableNames.checkSchema(schema);
     List<Integer> ids = partitionColumnNames.stream().map(n -> schema.getField(n).id()).toList();
     return new TableDefinition(schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of());
   }
@@ -156,10 +156,7 @@ public final class TableDefinition implements Serializable {
     for (SchemaChange change : changes) {
       result = result.applyChange(change);
     }
-    // A stored definition may already have such a path, and must remain alterable.
-    if (!schema.findAmbiguousPaths().containsAll(result.schema.findAmbiguousPaths())) {
-      result.schema.checkDistinctPaths();
-    }
+    PortableNames.checkChange(schema, result.schema);
     return result;
   }
 

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.JulianFields;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,7 @@ final class ChunkValidator {
 
   private static void checkMicroseconds(Instant value) {
     checkArgument(
-        value.getNano() % 1000 == 0,
+        value.equals(value.truncatedTo(ChronoUnit.MICROS)),
         "the INT96 value %s has nanoseconds, but a timestamp has microseconds; round the values first",
         value);
   }

@@ -26,8 +26,8 @@ record LeafColumn(
     int maxRepetitionLevel,
     int maxDefinitionLevel,
     List<MapKey> enclosingKeys) {
-  /** The key of a map, with the levels of the map's repeated group. */
-  record MapKey(ParquetField field, int entryRepetitionLevel, int entryDefinitionLevel) {}
+  /** The key of a map, with the repetition level of the map's repeated group. */
+  record MapKey(ParquetField field, int entryRepetitionLevel) {}
 
   /** Lists the scalars of a footer's schema, in the order of their column chunks. */
   static List<LeafColumn> listLeaves(List<SchemaElement> elements) {
@@ -55,7 +55,7 @@ record LeafColumn(
   private LeafColumn createChild(ParquetField child, boolean isMapKey) {
     ImmutableList.Builder<MapKey> keys = ImmutableList.<MapKey>builder().addAll(enclosingKeys);
     if (isMapKey) {
-      keys.add(new MapKey(child, maxRepetitionLevel, maxDefinitionLevel));
+      keys.add(new MapKey(child, maxRepetitionLevel));
     }
     FieldRepetitionType repetition = child.element().getRepetition_type();
     return new LeafColumn(

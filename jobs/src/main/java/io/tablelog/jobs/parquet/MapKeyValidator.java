@@ -12,7 +12,7 @@ import java.util.Set;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.format.RowGroup;
 
-/** Finds null and repeated keys in maps, of which engines keep the first, the last or both. */
+/** Finds repeated keys in maps, of which engines keep the first, the last or both. */
 final class MapKeyValidator {
   private final FileRanges file;
   private final List<LeafColumn> leaves;
@@ -47,10 +47,6 @@ final class MapKeyValidator {
       if (first.values.getCurrentRepetitionLevel() < key.entryRepetitionLevel()) {
         keysOfMap = new HashSet<>();
       }
-      checkArgument(
-          !key.field().isNullable()
-              || first.values.getCurrentDefinitionLevel() != key.entryDefinitionLevel(),
-          "a map has a null key");
       List<Object> encoding = new ArrayList<>();
       cursors.forEach(cursor -> cursor.readEntry(key.entryRepetitionLevel(), encoding));
       checkArgument(keysOfMap.add(encoding), "a map has two equal keys");

@@ -11,6 +11,7 @@ import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PortableNames;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
@@ -47,7 +48,7 @@ final class IcebergLayout {
   private final PartitionSpec spec;
 
   IcebergLayout(TableDefinition definition, ObjectStore tableStore) {
-    definition.getSchema().checkDistinctPaths();
+    PortableNames.checkDistinctPaths(definition.getSchema());
     this.definition = definition;
     this.store = tableStore;
     this.schema = new Schema(convertFields(definition.getSchema().getFields()));

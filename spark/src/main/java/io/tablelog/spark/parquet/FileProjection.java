@@ -1,5 +1,6 @@
 package io.tablelog.spark.parquet;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
@@ -23,6 +25,9 @@ import org.apache.spark.sql.types.StructType;
  * id prefers equal names, which is wrong after two columns have exchanged names.
  */
 final class FileProjection {
+  /** Spark's reader fills a requested column of exactly this name with row positions. */
+  private static final String ROW_INDEX_NAME = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME();
+
   private final TableDefinition definition;
   private final MessageType fileSchema;
   private final boolean hasFieldIds;
@@ -75,9 +80,20 @@ final class FileProjection {
                     .fields()[0]
                     .dataType());
       }
-      result = result.add(name.orElseGet(() -> createAbsentName(field)), type);
+      result =
+          result.add(
+              name.map(FileProjection::escapeName).orElseGet(() -> createAbsentName(field)), type);
     }
     return result.asNullable();
+  }
+
+  /** Returns whether the names of {@link #renameColumns} have the file's letter case. */
+  boolean isCaseSensitive() {
+    return !fileSchema.containsField(ROW_INDEX_NAME);
+  }
+
+  private static String escapeName(String name) {
+    return name.equals(ROW_INDEX_NAME) ? Ascii.toUpperCase(name) : name;
   }
 
   private DataType renameChildren(Field field, DataType requested, DataType stored) {

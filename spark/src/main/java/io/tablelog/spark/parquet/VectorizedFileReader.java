@@ -31,6 +31,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFilters;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
 import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
 import org.apache.spark.sql.internal.LegacyBehaviorPolicy;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
@@ -69,6 +70,7 @@ public final class VectorizedFileReader {
     MessageType fileSchema = footer.getFileMetaData().getSchema();
     FileProjection projection =
         new FileProjection(request.definition(), fileSchema, file.hasFieldIds(), configuration);
+    configuration.setBoolean(SQLConf.CASE_SENSITIVE().key(), projection.isCaseSensitive());
     configuration.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
     configuration.set(
         ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(),
