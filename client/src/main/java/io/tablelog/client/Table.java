@@ -34,6 +34,11 @@ public final class Table {
     this.catalog = catalog;
   }
 
+  /** Returns the catalog that loaded or created this handle. */
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
   /** Returns the non-blocking view of this handle. */
   public AsyncTable getAsync() {
     return table;

@@ -13,6 +13,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -165,6 +166,31 @@ class ImportTest extends WarehouseTest {
     job.commitWithoutBatchId();
     assertThat(footerCount).hasValue(0);
     assertThat(readTable()).containsExactly("1|1", "2|2");
+  }
+
+  @Test
+  void createsTheTableAndAddsItsFilesInOneStep() throws Exception {
+    writeParquet("lake/0.parquet", "SELECT 1 AS id");
+    for (int round = 0; round < 2; round++) {
+      Job job = engine.createTableForImport(catalog, "t", getLocation());
+      assertThat(catalog.listTables()).isEmpty();
+      long version = job.commitWithoutBatchId().version();
+      JobResult rerun =
+          engine.importFiles(catalog.loadTable("t"), getLocation()).commitWithoutBatchId();
+
+      assertThat(rerun.duplicate()).isTrue();
+      assertThat(rerun.version()).isEqualTo(version);
+      assertThat(readTable()).containsExactly("1");
+      catalog.dropTable("t");
+    }
+    BatchId batch = BatchId.of("loader", 1);
+    engine.createTableForImport(catalog, "t", getLocation()).commitBatch(batch);
+    assertThat(
+            engine
+                .importFiles(catalog.loadTable("t"), getLocation())
+                .commitBatch(batch)
+                .duplicate())
+        .isTrue();
   }
 
   @Test

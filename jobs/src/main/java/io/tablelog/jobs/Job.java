@@ -1,26 +1,9 @@
 package io.tablelog.jobs;
 
 import io.tablelog.client.BatchId;
-import io.tablelog.client.CommitConflictException;
-import io.tablelog.client.LeaseClosedException;
-import io.tablelog.client.Table;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A change to a table that does its work when it is committed, and then appears atomically. */
-public abstract class Job {
-  private static final int MAX_ATTEMPT_COUNT = 3;
-
-  protected final Table table;
-
-  /** The operation that {@link #runAttempt} commits, and that the job's batch belongs to. */
-  protected final String operation;
-
-  protected Job(Table table, String operation) {
-    this.table = table;
-    this.operation = operation;
-  }
-
+public interface Job {
   /**
    * Runs the job exactly once. If {@code batch} is committed already, this reads no input and
    * returns the original version.
@@ -30,36 +13,8 @@ public abstract class Job {
    * @throws io.tablelog.client.CommitOutcomeUnknownException if it may have happened: run the job
    *     again with the same {@code batch}
    */
-  public final JobResult commitBatch(BatchId batch) {
-    return table
-        .findDuplicate(batch, operation)
-        .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
-        .orElseGet(() -> runWithRetries(batch));
-  }
+  JobResult commitBatch(BatchId batch);
 
   /** Runs the job like {@link #commitBatch}, but a rerun applies the change a second time. */
-  public final JobResult commitWithoutBatchId() {
-    return runWithRetries(null);
-  }
-
-  private JobResult runWithRetries(@Nullable BatchId batch) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return runAttempt(batch);
-      } catch (LeaseClosedException | SchemaChangedException | CommitConflictException e) {
-        if (attempt == MAX_ATTEMPT_COUNT
-            || (e instanceof CommitConflictException && redoesConflicts())) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */
-  protected boolean redoesConflicts() {
-    return false;
-  }
-
-  /** Does all the work under a new lease and the newest schema, and commits it. */
-  protected abstract JobResult runAttempt(@Nullable BatchId batch);
+  JobResult commitWithoutBatchId();
 }

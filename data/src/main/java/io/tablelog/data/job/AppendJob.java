@@ -10,13 +10,13 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.file.DataFileWriter;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.staging.InputRows;
-import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.TableJob;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds rows without reading the table. */
-public final class AppendJob extends Job {
+public final class AppendJob extends TableJob {
   private final Database database;
   private final RowSource source;
 

@@ -8,6 +8,7 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.TableJob;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.jobs.rewrite.RewriteLoop;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A merge, delete or overwrite. */
-public final class RewriteJob extends Job {
+public final class RewriteJob extends TableJob {
   private final Database database;
   private final RedoPolicy policy;
   private final Function<RewriteContext, Rewriter> rewriterFactory;

@@ -1,8 +1,11 @@
 package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
@@ -178,6 +181,13 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
     List<ObjectInfo> objects = new ArrayList<>();
     return Listings.visitRange(store, "", afterKey, throughKey, objects::addAll)
         .thenApply(unused -> objects);
+  }
+
+  /** Makes a rerun on the same files a duplicate. With other files, the location is refused. */
+  String deriveWriterId() {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putString(directory, UTF_8);
+    files.forEach(file -> hasher.putString("\n" + file.key(), UTF_8).putLong(file.byteCount()));
+    return "import-" + hasher.hash();
   }
 
   private CompletableFuture<ParquetFooter> readFooter(FileStores stores, ObjectInfo file) {

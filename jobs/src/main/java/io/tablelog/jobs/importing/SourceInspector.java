@@ -13,6 +13,13 @@ public interface SourceInspector {
    */
   List<DataFile> inspectFiles(ImportSource source, TableDefinition definition);
 
+  /** Inspects every file, and returns those that have rows. */
+  default List<DataFile> inspectNonEmptyFiles(ImportSource source, TableDefinition definition) {
+    return inspectFiles(source, definition).stream()
+        .filter(file -> file.getRowCount() > 0)
+        .toList();
+  }
+
   /** Deletes what was saved for resuming the import of {@code source}, which is committed. */
   default void discardProgress(ImportSource source) {}
 }

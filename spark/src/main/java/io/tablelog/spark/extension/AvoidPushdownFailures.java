@@ -1,7 +1,5 @@
 package io.tablelog.spark.extension;
 
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Strategy;
-
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.CopyOnWriteOperation;
 import org.apache.spark.sql.catalyst.expressions.And;

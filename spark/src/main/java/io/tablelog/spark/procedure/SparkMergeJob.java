@@ -7,8 +7,8 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
-import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.TableJob;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.jobs.rewrite.RewriteLoop;
 import io.tablelog.spark.session.TableVersion;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * An upsert by key. It first writes the source to data files, so that every round and every retried
  * task sees the same rows even if the source query is not deterministic.
  */
-final class SparkMergeJob extends Job {
+final class SparkMergeJob extends TableJob {
   private final TableVersion head;
   private final String sourceName;
   private final List<String> keyColumns;

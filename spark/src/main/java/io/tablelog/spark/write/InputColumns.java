@@ -1,7 +1,5 @@
 package io.tablelog.spark.write;
 
-import org.apache.spark.sql.types.DataType;
-
 import com.google.common.collect.MoreCollectors;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;

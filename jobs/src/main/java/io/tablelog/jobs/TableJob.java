@@ -1,0 +1,57 @@
+package io.tablelog.jobs;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A job on an existing table, which starts again if its lease or its schema becomes invalid. */
+public abstract class TableJob implements Job {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  protected final Table table;
+
+  /** The operation that {@link #runAttempt} commits, and that the job's batch belongs to. */
+  protected final String operation;
+
+  protected TableJob(Table table, String operation) {
+    this.table = table;
+    this.operation = operation;
+  }
+
+  @Override
+  public final JobResult commitBatch(BatchId batch) {
+    return table
+        .findDuplicate(batch, operation)
+        .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
+        .orElseGet(() -> runWithRetries(batch));
+  }
+
+  @Override
+  public final JobResult commitWithoutBatchId() {
+    return runWithRetries(null);
+  }
+
+  private JobResult runWithRetries(@Nullable BatchId batch) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return runAttempt(batch);
+      } catch (LeaseClosedException | SchemaChangedException | CommitConflictException e) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || (e instanceof CommitConflictException && redoesConflicts())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */
+  protected boolean redoesConflicts() {
+    return false;
+  }
+
+  /** Does all the work under a new lease and the newest schema, and commits it. */
+  protected abstract JobResult runAttempt(@Nullable BatchId batch);
+}

@@ -1,0 +1,75 @@
+package io.tablelog.jobs.importing;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Committed;
+import io.tablelog.client.TableCreation;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Creates a table together with its imported files, so that a failure leaves no empty table. */
+final class CreatingImportJob implements Job {
+  private final Catalog catalog;
+  private final String tableName;
+  private final ImportSource source;
+  private final TableDefinition definition;
+  private final SourceInspector inspector;
+  private final List<DataFile> files;
+  private final BatchId derivedBatch;
+
+  /** Inspects the files. */
+  CreatingImportJob(
+      Catalog catalog,
+      String tableName,
+      ImportSource source,
+      TableDefinition definition,
+      SourceInspector inspector) {
+    this.catalog = catalog;
+    this.tableName = tableName;
+    this.source = source;
+    this.definition = definition;
+    this.inspector = inspector;
+    // A creation's batch id outlasts a drop, after which the same files may form a table again.
+    String writerId = source.deriveWriterId();
+    this.derivedBatch = BatchId.of(writerId, streamCreations(catalog, tableName, writerId).count());
+    this.files = inspector.inspectNonEmptyFiles(source, definition);
+  }
+
+  /** Returns the creations of {@code tableName} by the batches 0, 1, ... of {@code writerId}. */
+  static Stream<Committed> streamCreations(Catalog catalog, String tableName, String writerId) {
+    return Stream.iterate(0, number -> number + 1)
+        .map(
+            number ->
+                catalog.findCreation(tableName, BatchId.of(writerId, number), ImportJob.OPERATION))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow);
+  }
+
+  @Override
+  public JobResult commitBatch(BatchId batch) {
+    return catalog
+        .findCreation(tableName, batch, ImportJob.OPERATION)
+        .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
+        .orElseGet(() -> createTable(batch));
+  }
+
+  @Override
+  public JobResult commitWithoutBatchId() {
+    return commitBatch(derivedBatch);
+  }
+
+  private JobResult createTable(BatchId batch) {
+    try (TableCreation creation = catalog.beginCreate(tableName, definition)) {
+      creation.setOperation(ImportJob.OPERATION);
+      creation.importFiles(source.directory(), files);
+      Committed committed = creation.commitBatch(batch);
+      inspector.discardProgress(source);
+      return JobResult.createResult(committed, files, List.of(), 1);
+    }
+  }
+}
