@@ -17,6 +17,8 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.RotatingLease;
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
@@ -58,6 +60,14 @@ public final class AsyncTable {
 
   public String getName() {
     return session.getName();
+  }
+
+  public CompletableFuture<String> getId() {
+    return Failures.callTranslated(
+        () ->
+            new LogReader(getName(), getObjectStore(), new LogCache(0))
+                .readFile(1)
+                .thenApply(first -> first.body().getAttemptId() + "-" + session.getIncarnation()));
   }
 
   public TableDefinition getDefinition() {
@@ -199,7 +209,17 @@ public final class AsyncTable {
 
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
     return Futures.callOperation(
-        () -> commitExistingFiles(DataChange.newBuilder(), FileList.of(files), batch, "append"));
+        () -> {
+          FileList list = FileList.of(files);
+          return new FilePresence(session)
+              .checkFiles(list, batch)
+              .exceptionally(
+                  failure -> {
+                    throw Failures.translatePreparationFailure(failure);
+                  })
+              .thenCompose(
+                  unused -> commitExistingFiles(DataChange.newBuilder(), list, batch, "append"));
+        });
   }
 
   public CompletableFuture<Committed> importFiles(

@@ -11,6 +11,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
@@ -85,13 +86,17 @@ public final class AsyncTransaction {
       commit.checkModifiable();
       TableDefinition altered =
           snapshot.getDefinition().applyChanges(changes.toArray(SchemaChange[]::new));
+      if (altered.equals(snapshot.getDefinition())) {
+        alteration = null;
+        return;
+      }
+      TableFormats.requireVersion2(
+          snapshot.getFormat(), session.getName(), "A write that changes the schema");
       alteration =
-          altered.equals(snapshot.getDefinition())
-              ? null
-              : AlterTable.newBuilder()
-                  .setBaseDefinitionVersion(snapshot.getDefinitionVersion())
-                  .setDefinition(altered.toProto())
-                  .build();
+          AlterTable.newBuilder()
+              .setBaseDefinitionVersion(snapshot.getDefinitionVersion())
+              .setDefinition(altered.toProto())
+              .build();
     }
   }
 

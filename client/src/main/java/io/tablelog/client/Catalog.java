@@ -3,10 +3,12 @@ package io.tablelog.client;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.engine.Verification;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -17,12 +19,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Catalog implements AutoCloseable {
   private final AsyncCatalog catalog;
   private final LocalEngines engines;
+  private final Map<String, String> environment;
   private final Runnable closeResources;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  Catalog(AsyncCatalog catalog, LocalEngines engines, Runnable closeResources) {
+  Catalog(
+      AsyncCatalog catalog,
+      LocalEngines engines,
+      Map<String, String> environment,
+      Runnable closeResources) {
     this.catalog = catalog;
     this.engines = engines;
+    this.environment = environment;
     this.closeResources = closeResources;
   }
 
@@ -140,5 +148,15 @@ public final class Catalog implements AutoCloseable {
 
   TableEngine getEngine(String name) {
     return engines.getPool().getEngine(name);
+  }
+
+  Verification verifyTable(String name) {
+    try (ExternalStores stores = new ExternalStores(environment)) {
+      return Blocking.awaitResult(
+          getEngine(name)
+              .verifyTable(
+                  location ->
+                      stores.getStore(location).headObject(ExternalStores.getKey(location))));
+    }
   }
 }

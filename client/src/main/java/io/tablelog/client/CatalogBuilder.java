@@ -180,6 +180,7 @@ public final class CatalogBuilder {
     return new Catalog(
         new AsyncCatalog(clientScheduler, store, services, settings),
         engines,
+        environment,
         () -> {
           for (GrpcConnection connection : connections.values()) {
             connection.close();

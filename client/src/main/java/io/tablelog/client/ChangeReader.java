@@ -107,7 +107,14 @@ final class ChangeReader {
     if (!predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
       request.setPredicate(predicate.toProto());
     }
-    return session.getService().readChanges(request.build()).thenApply(this::truncateAtDrop);
+    return session
+        .getService()
+        .readChanges(request.build())
+        .thenApply(
+            page -> {
+              session.recordVersion(page.getThroughVersion());
+              return truncateAtDrop(page);
+            });
   }
 
   /** Maps {@code afterVersion=0} to the version before the handle's create entry. */

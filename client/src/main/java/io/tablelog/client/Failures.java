@@ -65,6 +65,13 @@ final class Failures {
             translated);
   }
 
+  /** Translates the failure of a step before a commit is sent. An earlier call may have sent it. */
+  static RuntimeException translatePreparationFailure(Throwable failure) {
+    return Futures.unwrapFailure(failure) instanceof IllegalArgumentException invalid
+        ? invalid
+        : translateCommitFailure(failure);
+  }
+
   static CommitRefusedException translateRefusal(Refusal refusal) {
     String message = refusal.getMessage();
     return switch (refusal.getReason()) {

@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
@@ -14,11 +15,18 @@ import org.jspecify.annotations.Nullable;
 public final class FileAllocator implements Serializable {
   private static final long serialVersionUID = 1;
 
+  private static final int TAG_DIGIT_COUNT = 6;
+
   private final Upload upload;
+
+  /** Ends each name, so that a commit recognizes this allocator's paths without I/O. */
+  private final String tag;
+
   private final transient @Nullable Scheduler scheduler;
 
   FileAllocator(Upload upload, Scheduler scheduler) {
     this.upload = upload;
+    this.tag = scheduler.createUniqueId().substring(0, TAG_DIGIT_COUNT);
     this.scheduler = scheduler;
   }
 
@@ -28,11 +36,15 @@ public final class FileAllocator implements Serializable {
    */
   public String allocatePath() {
     return upload.createDataKey(
-        (scheduler == null ? SystemScheduler.getInstance() : scheduler).createUniqueId());
+        (scheduler == null ? SystemScheduler.getInstance() : scheduler).createUniqueId() + tag);
   }
 
   /** Returns the lease that protects the files. */
   public long getLeaseId() {
     return upload.leaseId();
+  }
+
+  boolean hasAllocated(DataFile file) {
+    return upload.equals(file.findUpload()) && file.getPath().contains(tag + ".");
   }
 }

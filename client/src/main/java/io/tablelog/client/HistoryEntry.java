@@ -10,7 +10,8 @@ import java.util.Optional;
 /**
  * One commit, without its files.
  *
- * @param timestamp the committing process's wall clock; never lower than the previous version's
+ * @param timestamp the committing process's wall clock, raised to the previous version's unless
+ *     that is over a minute ahead
  * @param logSequence the log object that holds the entry
  * @param operation the writer's label, such as "append" or "merge"
  * @param principal the caller that a server authenticated, or empty

@@ -23,6 +23,7 @@ final class PendingCommit {
   private final TableSession session;
   private final HeldLease lease;
   private final Upload upload;
+  private final FileAllocator allocator;
   private final FilesByPath added = new FilesByPath();
   private final FilesByPath removed = new FilesByPath();
   private String operation;
@@ -38,11 +39,12 @@ final class PendingCommit {
     this.session = session;
     this.lease = lease;
     this.upload = lease.allocateUpload();
+    this.allocator = new FileAllocator(upload, session.getScheduler());
     this.operation = operation;
   }
 
   FileAllocator getFileAllocator() {
-    return new FileAllocator(upload, session.getScheduler());
+    return allocator;
   }
 
   BatchId generateBatchId() {
@@ -104,9 +106,7 @@ final class PendingCommit {
               .exceptionally(
                   failure -> {
                     forgetRequest(attempt);
-                    throw Futures.unwrapFailure(failure) instanceof IllegalArgumentException invalid
-                        ? invalid
-                        : Failures.translateCommitFailure(failure);
+                    throw Failures.translatePreparationFailure(failure);
                   })
               .thenCompose(
                   request -> {
@@ -147,8 +147,16 @@ final class PendingCommit {
     checkModifiable();
     CommitRequest.Builder request = template.get();
     String label = operation;
+    List<DataFile> addedFiles = added.listFiles();
+    // The commit loop checks a restore's files against the restored version.
+    List<DataFile> unknownFiles =
+        request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE
+            ? List.of()
+            : addedFiles.stream().filter(file -> !allocator.hasAllocated(file)).toList();
     CompletableFuture<CommitRequest> staged =
-        stageFiles(added.listFiles())
+        new FilePresence(session)
+            .checkFiles(unknownFiles, batch)
+            .thenCompose(unused -> stageFiles(addedFiles))
             .thenCombine(
                 stageFiles(getRemovedFiles()),
                 (addedSet, removedSet) -> {

@@ -1,9 +1,13 @@
 package io.tablelog.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -73,6 +77,7 @@ final class RestoreJob {
   }
 
   private CompletableFuture<Committed> attemptCommit(BatchId batch, int attemptCount) {
+    checkColumns();
     transaction.addFiles(additions);
     transaction.removeFiles(removals);
     return Futures.recoverFailure(
@@ -91,6 +96,19 @@ final class RestoreJob {
               .thenCompose(unused -> catchUp())
               .thenCompose(unused -> attemptCommit(batch, attemptCount + 1));
         });
+  }
+
+  /** A restore keeps the definition, so it cannot bring back the values of a dropped column. */
+  private void checkColumns() {
+    Schema current = transaction.getDefinition().getSchema();
+    for (Field field : target.getDefinition().getSchema().getFieldsById().values()) {
+      checkArgument(
+          current.findField(field.id()).isPresent(),
+          "Cannot restore version %s of table %s: its column '%s' has been dropped. Replace the table with a query on that version instead",
+          target.getVersion(),
+          session.getName(),
+          field.name());
+    }
   }
 
   private CompletableFuture<Void> catchUp() {

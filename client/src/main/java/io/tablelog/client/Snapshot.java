@@ -7,6 +7,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
@@ -116,6 +117,10 @@ public final class Snapshot {
                 ? null
                 : session.readPage(getVersion(), bound, page.getResumeToken()),
         page -> FileList.fromBytes(page.getFiles()));
+  }
+
+  TableFormat getFormat() {
+    return description.getFormat();
   }
 
   Snapshot withScanListener(Consumer<BoundPredicate> listener) {

@@ -48,6 +48,16 @@ public final class Table {
     return table.getName();
   }
 
+  /**
+   * Returns a text that identifies this table among all tables of all warehouses, including earlier
+   * and later tables of the same name. Store it with any version or lease id that outlives the
+   * process, and compare it before using those. A moved or copied table keeps its id. This reads
+   * one object from storage.
+   */
+  public String getId() {
+    return Blocking.awaitResult(table.getId());
+  }
+
   /** Returns the newest definition that this handle has seen, without I/O. */
   public TableDefinition getDefinition() {
     return table.getDefinition();
@@ -225,7 +235,11 @@ public final class Table {
     Blocking.awaitResult(table.releaseLease(leaseId));
   }
 
-  /** Appends files that were written under any open leases, such as {@link DurableLease}s. */
+  /**
+   * Appends files that were written under any open leases, such as {@link DurableLease}s.
+   *
+   * @throws IllegalArgumentException if a file is not stored in this table
+   */
   public Committed commitFiles(Collection<DataFile> files, BatchId batch) {
     return Blocking.awaitCommit(table.commitFiles(files, batch));
   }
@@ -268,12 +282,18 @@ public final class Table {
 
   /** Runs one cleanup pass, as {@link Catalog#cleanupTable} does. */
   public CleanupResult runCleanup(CleanupOptions options) {
+    checkNotDropped();
     return catalog.cleanupTable(getName(), options);
   }
 
   /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
   public Verification verifyTable() {
-    return Blocking.awaitResult(catalog.getEngine(getName()).verifyTable());
+    return catalog.verifyTable(getName());
+  }
+
+  /** Cleanup works by name, and must not apply this handle's options to a later table. */
+  private void checkNotDropped() {
+    var unused = getSnapshot();
   }
 
   private static <T> Iterable<T> iterateVersions(

@@ -1,9 +1,11 @@
 package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
@@ -47,6 +49,13 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, HandleService ser
     return checkHead(mode)
         .thenCompose(
             head -> {
+              checkState(
+                  head.hasFormat(),
+                  "A server of table %s cannot create a table with its files; upgrade all servers first",
+                  name);
+              if (head.getExists()) {
+                TableFormats.requireVersion2(head.getFormat(), name, "Replacing a table");
+              }
               TableSession session = createSession(TableSession.NO_INCARNATION, definition);
               return catalog
                   .openTransactionLease(session.getLeaseTarget())

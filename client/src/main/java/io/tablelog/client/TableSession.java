@@ -187,7 +187,7 @@ final class TableSession {
   }
 
   private CompletableFuture<Committed> recordCommit(Entry entry, Accepted accepted) {
-    highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
+    recordVersion(accepted.getVersion());
     return accepted.getDuplicate()
         ? BatchHistory.confirmDuplicate(
             service,
@@ -196,6 +196,11 @@ final class TableSession {
             entry.getOperation(),
             accepted.getVersion())
         : completedFuture(new Committed(accepted.getVersion(), false));
+  }
+
+  /** Makes later head reads return at least the committed {@code version}. */
+  void recordVersion(long version) {
+    highestVersion.accumulateAndGet(version, Math::max);
   }
 
   void recordDefinition(long version, TableDefinition definition) {

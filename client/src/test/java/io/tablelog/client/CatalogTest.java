@@ -7,6 +7,7 @@ import static io.tablelog.client.TestFiles.appendFiles;
 import static io.tablelog.client.TestFiles.createFile;
 import static io.tablelog.client.TestFiles.createFiles;
 import static io.tablelog.client.TestFiles.listFiles;
+import static io.tablelog.client.TestFiles.storeFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,7 @@ class CatalogTest extends DirectModeFixture {
     assertThat(table.getLeases())
         .extracting(LeaseInfo::timeout)
         .containsExactly(Duration.ofDays(3));
+    storeFiles(table, files);
     Committed committed = table.commitFiles(files, BatchId.of("flink", 1));
     assertThat(table.commitFiles(files, BatchId.of("flink", 1)))
         .isEqualTo(new Committed(committed.version(), true));

@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import static io.tablelog.client.TestFiles.DEFINITION;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -45,6 +47,15 @@ final class TestFiles {
       append.commitWithoutBatchId();
       return files;
     }
+  }
+
+  static void storeFiles(Table table, List<DataFile> files) {
+    files.forEach(
+        file ->
+            table
+                .getObjectStore()
+                .putObject(file.getPath(), new byte[(int) file.getByteCount()])
+                .join());
   }
 
   static Committed appendBatch(Table table, BatchId batch) {

@@ -8,14 +8,60 @@ import static io.tablelog.client.TestFiles.listFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class TransactionTest extends DirectModeFixture {
   private final List<DataFile> inputs = appendFiles(table, "a", 2);
+
+  @Test
+  void neverLosesAReadThatIsRecordedWhileTheCommitStarts() {
+    try (Transaction transaction = table.beginTransaction()) {
+      appendFiles(table, "a", 1);
+      FutureTask<?> commit = new FutureTask<>(transaction::commitWithoutBatchId);
+      FutureTask<?> read = new FutureTask<>(() -> transaction.recordRead(hasTag("a")), null);
+
+      // Both calls start while addFiles holds the transaction's lock.
+      transaction.addFiles(
+          Lists.transform(
+              TestFiles.createFiles(transaction.getFileAllocator(), "b", 1),
+              file -> {
+                runUntilBlocked(commit);
+                runUntilBlocked(read);
+                return file;
+              }));
+
+      assertThatThrownBy(
+              () -> {
+                read.get();
+                commit.get();
+              })
+          .cause()
+          .isInstanceOfAny(CommitConflictException.class, IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void conflictsWithTheDropOfAFilteredColumn() {
+    try (Transaction filtered = table.beginTransaction();
+        Transaction unfiltered = table.beginTransaction()) {
+      filtered.recordRead(Predicates.equal("id", 1));
+      unfiltered.recordRead(hasTag("a"));
+      table.alterTable(SchemaChange.dropColumn("id"));
+
+      assertThatThrownBy(filtered::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("dropped the column");
+      assertThat(unfiltered.commitWithoutBatchId().version()).isEqualTo(4);
+    }
+  }
 
   @Test
   void commitsBesideAppendsToOtherPartitions() {
@@ -128,5 +174,13 @@ class TransactionTest extends DirectModeFixture {
     }
     assertThat(listFiles(table)).hasSize(3);
     assertThat(table.getLeases()).allMatch(lease -> lease.pinnedVersion().isEmpty());
+  }
+
+  private static void runUntilBlocked(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.start();
+    while (thread.getState() == Thread.State.RUNNABLE) {
+      Thread.onSpinWait();
+    }
   }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
@@ -78,6 +79,18 @@ class UnreliableServiceTest extends DirectModeFixture {
           .isInstanceOf(IllegalStateException.class);
       assertThat(append.commitBatch(BatchId.of("writer", 1))).isEqualTo(new Committed(2, true));
     }
+  }
+
+  @Test
+  void plansOnAtLeastTheVersionThatTheChangeFeedDelivered() {
+    appendFiles(table, "a", 1);
+    ReadResponse staleHead =
+        pool.readSnapshot(ReadRequest.newBuilder().setTable("tags").setVersion(1).build()).join();
+    assertThat(handle.readChanges(1, 2, Predicates.alwaysTrue()).join().items()).hasSize(1);
+    readFaults.add(response -> response.thenApply(current -> staleHead));
+
+    assertThatThrownBy(() -> handle.planScan(hasTag("a"), Duration.ofHours(1)).join())
+        .hasMessageContaining("below minimumVersion=2");
   }
 
   @Test

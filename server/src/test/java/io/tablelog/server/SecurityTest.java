@@ -106,6 +106,8 @@ class SecurityTest extends ServerFixture {
     DurableLease lease = opener.openLease(Duration.ofHours(1));
     List<DataFile> files = List.of(describeFile(lease.createFileAllocator().allocatePath()));
 
+    holder.getObjectStore().putObject(files.get(0).getPath(), new byte[0]).join();
+
     Table other = openAs("other").loadTable(TABLE);
     for (ThrowingCallable call :
         List.<ThrowingCallable>of(

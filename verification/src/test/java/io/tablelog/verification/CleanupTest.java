@@ -195,13 +195,13 @@ class CleanupTest extends ScenarioTest {
   @Test
   void deletesNeitherImportedFilesNorForeignKeys() {
     DataFile imported =
-        appendAndClose("a").toBuilder().setPath("memory:///outside/f").setRowCount(0).build();
+        appendAndClose("a").toBuilder().setPath("/outside/f").setRowCount(0).build();
+    storage.objects.putObject("outside/f", new byte[(int) imported.getByteCount()]).join();
     List<String> keys =
         List.of("outside/f", "t/data/4771/notes.txt", "t/data/x/1/f", "t/metadata/4771/f");
     keys.forEach(key -> storage.objects.putObject(key, new byte[0]).join());
     CheckedTable table = openTable();
-    loop.awaitResult(
-        table.table.importFiles("memory:///outside", List.of(imported), createBatchId()));
+    loop.awaitResult(table.table.importFiles("/outside", List.of(imported), createBatchId()));
     loop.awaitResult(table.table.restoreVersion(1, createBatchId()));
 
     assertThat(runCleanup(NO_RETENTION.withFullSweep(true)).countDeletedObjects()).isEqualTo(1);

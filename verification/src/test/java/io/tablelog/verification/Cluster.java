@@ -9,6 +9,7 @@ import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.engine.Verification;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.routing.RoutingSettings;
 import io.tablelog.core.routing.ServerRouter;
@@ -100,6 +101,11 @@ final class Cluster {
   /** Starts a client that declares only format version 1. */
   Client startOldClient(String name, boolean usesServers) {
     return startClient(name, usesServers, service -> new OldClientService(this, service));
+  }
+
+  /** Verifies from {@code client}. An imported file is stored under its path without the root. */
+  CompletableFuture<Verification> verifyTable(Client client) {
+    return client.getEngine().verifyTable(path -> storage.objects.headObject(path.substring(1)));
   }
 
   private EnginePool createEngines(Node node, String address) {

@@ -45,7 +45,7 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
                 .thenCompose(rerun -> rerun.commitBatch(version.batch())));
       }
     }
-    Verification verification = loop.awaitResult(client.getEngine().verifyTable());
+    Verification verification = loop.awaitResult(cluster.verifyTable(client));
     loop.checkInvariant(
         verification.problems().stream()
             .allMatch(

@@ -26,7 +26,10 @@ class FullSweepTest extends ScenarioTest {
     appendAndClose("a");
     runCleanup(CleanupOptions.DEFAULT);
     List<String> lateKeys =
-        List.of("data/4771/1/late.parquet", "data/4771/2/late.parquet", "metadata/4771/3/late");
+        List.of(
+            "data/4771/1/0123456789abcdef.parquet",
+            "data/4771/2/0123456789abcdef.parquet",
+            "metadata/4771/3/0123456789abcdef");
     lateKeys.forEach(
         key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
     appendAndClose("a");
@@ -65,7 +68,7 @@ class FullSweepTest extends ScenarioTest {
             .sorted(Comparator.comparingLong(Upload::leaseId))
             .toList();
     for (int index : List.of(0, leaseCount - 1)) {
-      lateKeys.add(uploads.get(index).createDataKey("late"));
+      lateKeys.add(uploads.get(index).createDataKey("0123456789abcdef"));
     }
     lateKeys.forEach(
         key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());
@@ -88,10 +91,14 @@ class FullSweepTest extends ScenarioTest {
     storage.clockOffset = Duration.ofDays(400);
     runCleanup(NO_RETENTION.withFullSweep(true));
     storage.clockOffset = Duration.ZERO;
-    storage.objects.putObject(StoredTable.PREFIX + "metadata/4771/3/late", new byte[0]).join();
+    storage
+        .objects
+        .putObject(StoredTable.PREFIX + "metadata/4771/3/0123456789abcdef", new byte[0])
+        .join();
     appendAndClose("a");
 
-    assertThat(runCleanup(NO_RETENTION).sampleKeys()).containsExactly("metadata/4771/3/late");
+    assertThat(runCleanup(NO_RETENTION).sampleKeys())
+        .containsExactly("metadata/4771/3/0123456789abcdef");
   }
 
   @Test
@@ -101,7 +108,8 @@ class FullSweepTest extends ScenarioTest {
     deleteRows("a");
     runCleanup(NO_RETENTION.withFullSweep(true));
     // The second key is beside a staged file list, which the first sweep found to be permanent.
-    List<String> lateKeys = List.of("metadata/4771/9/late", "metadata/2442/9/late");
+    List<String> lateKeys =
+        List.of("metadata/4771/9/0123456789abcdef", "metadata/2442/9/0123456789abcdef");
     storage.clockOffset = Duration.ofDays(-400);
     lateKeys.forEach(
         key -> storage.objects.putObject(StoredTable.PREFIX + key, new byte[0]).join());

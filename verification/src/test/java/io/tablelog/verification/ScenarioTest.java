@@ -44,7 +44,7 @@ abstract class ScenarioTest {
     for (long version = oldest; version <= head; version += 1 + (head - oldest) / 20) {
       loop.awaitResult(reader.travelToVersion(RowFilter.ALL, version));
     }
-    assertThat(loop.awaitResult(reader.client.getEngine().verifyTable()).problems()).isEmpty();
+    assertThat(loop.awaitResult(cluster.verifyTable(reader.client)).problems()).isEmpty();
   }
 
   Cluster.Client startClient() {

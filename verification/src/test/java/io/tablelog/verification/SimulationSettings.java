@@ -60,7 +60,7 @@ record SimulationSettings(
 
   /** Returns whether a holder can be stopped or cut off while a cleaner works. */
   boolean mayCloseHeldLeases() {
-    return operations.contains(Operations.Kind.DROP)
+    return dropsTable()
         || requestFaultRatio > 0
         || stepFaultRatio > 0
         || faults.stream().anyMatch(FaultInjector.Kind::isolatesOneNode);
@@ -69,10 +69,14 @@ record SimulationSettings(
   /** Returns whether an upload can outlast its lease, or cleaners can race. */
   boolean mayNeedFullSweep() {
     return cleanerCount > 1
-        || operations.contains(Operations.Kind.DROP)
-        || operations.contains(Operations.Kind.REPLACE)
+        || dropsTable()
         || !faults.isEmpty()
         || requestFaultRatio > 0
         || stepFaultRatio > 0;
+  }
+
+  private boolean dropsTable() {
+    return operations.contains(Operations.Kind.DROP)
+        || operations.contains(Operations.Kind.REPLACE);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** Deletes and counts the garbage of one pass. In a dry run it only counts. Thread-safe. */
 final class ObjectDeleter {
@@ -21,6 +22,10 @@ final class ObjectDeleter {
   }
 
   private static final int KEYS_PER_REQUEST = 1000;
+
+  /** A unique id, an optional allocator tag, and any extension. */
+  private static final Pattern GENERATED_KEY =
+      Pattern.compile(".*/[0-9a-f]{16}([0-9a-f]{6})?(\\.[^/]*)?");
 
   private final ObjectStore store;
   private final boolean dryRun;
@@ -37,9 +42,12 @@ final class ObjectDeleter {
     this.dryRun = dryRun;
   }
 
+  /** Deletes listed objects, except those whose names show that another program wrote them. */
   CompletableFuture<Void> deleteOrphans(List<ObjectInfo> objects) {
     Map<String, Long> byteCountsByKey = new LinkedHashMap<>();
-    objects.forEach(object -> byteCountsByKey.put(object.key(), object.byteCount()));
+    objects.stream()
+        .filter(object -> GENERATED_KEY.matcher(object.key()).matches())
+        .forEach(object -> byteCountsByKey.put(object.key(), object.byteCount()));
     return deleteObjects(Kind.ORPHAN, byteCountsByKey);
   }
 

@@ -81,7 +81,7 @@ final class ReadSet {
    */
   @Nullable Refusal findConflict(Entry entry, ChangedFiles files) {
     if (entry.hasAlter()) {
-      return findDroppedColumn(entry);
+      return restores ? refuseRestore(entry) : findDroppedColumn(entry);
     }
     // A restore counts as a removal, so that a refusal for a missing file can never be undone.
     boolean readds = entry.getData().getKind() == DataChange.Kind.RESTORE;
@@ -142,6 +142,17 @@ final class ReadSet {
         .toBuilder()
         .setVersion(entry.getVersion())
         .setFiles(FileList.of(ImmutableSet.copyOf(reported)).toBytes())
+        .build();
+  }
+
+  private Refusal refuseRestore(Entry alter) {
+    return Refusals.createRefusal(
+            Refusal.Reason.CONFLICT,
+            "Version %d changed the definition that this restore checked at readVersion=%d",
+            alter.getVersion(),
+            readVersion)
+        .toBuilder()
+        .setVersion(alter.getVersion())
         .build();
   }
 

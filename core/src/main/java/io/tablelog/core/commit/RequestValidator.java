@@ -17,6 +17,7 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableService;
 import java.time.Duration;
 
 /** The checks of a commit request that need neither the table state nor I/O. */
@@ -26,7 +27,6 @@ final class RequestValidator {
   private static final int MAXIMUM_TEXT_LENGTH = 1024;
   private static final int MAXIMUM_HOLDER_BYTE_COUNT = 8 << 10;
   private static final Duration MAXIMUM_LEASE_TIMEOUT = Duration.ofDays(90);
-  private static final Duration MAXIMUM_RESERVATION = Duration.ofMinutes(2);
 
   private RequestValidator() {}
 
@@ -169,10 +169,10 @@ final class RequestValidator {
   private static void validateRenewal(RenewLease renewal) {
     long durationMs = renewal.getReservation().getDurationMs();
     requireCondition(
-        durationMs >= 0 && durationMs <= MAXIMUM_RESERVATION.toMillis(),
+        durationMs >= 0 && durationMs <= TableService.MAX_RESERVATION.toMillis(),
         "The reservation of %d ms must last at most %d s",
         durationMs,
-        MAXIMUM_RESERVATION.toSeconds());
+        TableService.MAX_RESERVATION.toSeconds());
     if (durationMs > 0) {
       var unused = BoundPredicate.fromProto(renewal.getReservation().getPredicate());
     }

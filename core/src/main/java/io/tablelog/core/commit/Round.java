@@ -83,8 +83,12 @@ final class Round {
   }
 
   LogObject buildObject(String attemptId, String writerAddress) {
-    return transition
-        .describeState(LogObject.newBuilder())
+    LogObject.Builder object = transition.describeState(LogObject.newBuilder());
+    return object
+        .setTimeReversalSequence(
+            object.getTimestampMs() < state.position().timestampMs()
+                ? object.getSequence()
+                : state.position().timeReversalSequence())
         .setAttemptId(attemptId)
         .setPreviousChecksum(state.position().checksum())
         .setWriterAddress(writerAddress)

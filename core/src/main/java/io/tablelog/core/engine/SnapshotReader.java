@@ -11,8 +11,8 @@ import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.VersionResolver;
 import io.tablelog.core.log.LogReader;
-import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.log.TimeSearch;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.service.ServiceException;
@@ -110,18 +110,15 @@ final class SnapshotReader {
   private CompletableFuture<Long> findVersionAt(long timestampMs) {
     return probe
         .confirmHead()
+        .thenCompose(state -> TimeSearch.findSequence(log, state.getSequence(), timestampMs))
         .thenCompose(
-            state ->
-                LogSearch.findFirst(
-                    log, state.getSequence(), object -> object.getTimestampMs() > timestampMs))
-        .thenCompose(
-            laterSequence -> {
-              if (laterSequence == 1) {
+            sequence -> {
+              if (sequence == 0) {
                 throw new ServiceException(
                     ServiceException.Code.VERSION_UNAVAILABLE,
                     "The table has no version at or before " + Instant.ofEpochMilli(timestampMs));
               }
-              return log.readFile(laterSequence - 1);
+              return log.readFile(sequence);
             })
         .thenApply(file -> file.body().getVersion());
   }

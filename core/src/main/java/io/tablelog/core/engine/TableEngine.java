@@ -218,11 +218,12 @@ public final class TableEngine implements TableService {
 
   /**
    * Reads the whole log and file index from the store, bypassing the caches, and lists all data
-   * files. Imported files are not checked.
+   * files.
    */
-  public CompletableFuture<Verification> verifyTable() {
+  public CompletableFuture<Verification> verifyTable(ImportedFiles importedFiles) {
     return serveRequest(
-        BYTES_PER_REQUEST, () -> new TableVerifier(name, store, scheduler).verifyTable());
+        BYTES_PER_REQUEST,
+        () -> new TableVerifier(name, store, scheduler, importedFiles).verifyTable());
   }
 
   public String getName() {

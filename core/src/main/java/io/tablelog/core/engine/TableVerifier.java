@@ -27,9 +27,10 @@ import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,6 +39,7 @@ final class TableVerifier {
   private static final int MAXIMUM_PROBLEM_COUNT = 100;
   private static final int PAGE_BYTE_COUNT = 4 << 20;
   private static final int CACHE_BYTE_COUNT = 64 << 20;
+  private static final int IMPORTED_FILE_CONCURRENCY = 64;
 
   private record Expectation(long byteCount, long lastVersion) {}
 
@@ -47,7 +49,8 @@ final class TableVerifier {
   private final LogReader log;
   private final PartStore parts;
 
-  private final List<String> problems = new ArrayList<>();
+  private final ImportedFiles importedFiles;
+  private final Set<String> problems = new LinkedHashSet<>();
   private final Map<String, Expectation> unseenFiles = new TreeMap<>();
   private ControlState replayed = ControlState.EMPTY;
   private long replayedChecksum;
@@ -56,24 +59,33 @@ final class TableVerifier {
   private long fileCount;
 
   /** Uses caches of its own, so that it sees what is stored now. */
-  TableVerifier(String table, ObjectStore store, Scheduler scheduler) {
+  TableVerifier(String table, ObjectStore store, Scheduler scheduler, ImportedFiles importedFiles) {
+    this.importedFiles = importedFiles;
     log = new LogReader(table, store, new LogCache(CACHE_BYTE_COUNT));
     parts = new PartStore(store, new PartCache(CACHE_BYTE_COUNT), scheduler);
-    loader = new StateLoader(log, parts);
-    follower = new LogFollower(store, log, loader);
+    // Opening the table caches copies from packs, which must not stand in for the checked objects.
+    LogReader openingLog = new LogReader(table, store, new LogCache(CACHE_BYTE_COUNT));
+    loader = new StateLoader(openingLog, parts);
+    follower = new LogFollower(store, openingLog, loader);
     probe = new HeadProbe(follower, scheduler);
   }
 
   CompletableFuture<Verification> verifyTable() {
     CompletableFuture<Void> checked =
-        probe
-            .confirmHead()
+        LogGaps.findMissingSequences(parts.getObjectStore(), MAXIMUM_PROBLEM_COUNT)
+            .thenAccept(
+                missing ->
+                    missing.stream()
+                        .map(CorruptLogException::createForMissingObject)
+                        .forEach(failure -> reportProblem(String.valueOf(failure.getMessage()))))
+            .thenCompose(unused -> probe.confirmHead())
             .thenCompose(unused -> follower.runWithRecovery(this::checkIndex))
             .thenCompose(this::checkLog)
             .thenCompose(unused -> checkDataFiles());
     checked = Futures.recoverFailure(checked, CorruptLogException.class, this::reportFailure);
     checked = Futures.recoverFailure(checked, DamagedPartException.class, this::reportFailure);
-    return checked.thenApply(unused -> new Verification(version, sequence, fileCount, problems));
+    return checked.thenApply(
+        unused -> new Verification(version, sequence, fileCount, List.copyOf(problems)));
   }
 
   private CompletableFuture<Void> reportFailure(RuntimeException failure) {
@@ -140,12 +152,11 @@ final class TableVerifier {
   }
 
   private void expectFile(DataFile file, long lastVersion) {
-    if (file.getPath().startsWith(Upload.DATA_PREFIX)) {
-      unseenFiles.merge(
-          file.getPath(),
-          new Expectation(file.getByteCount(), lastVersion),
-          (first, second) -> first.lastVersion() > second.lastVersion() ? first : second);
-    }
+
+    unseenFiles.merge(
+        file.getPath(),
+        new Expectation(file.getByteCount(), lastVersion),
+        (first, second) -> first.lastVersion() > second.lastVersion() ? first : second);
   }
 
   private CompletableFuture<Void> checkDataFiles() {
@@ -155,17 +166,31 @@ final class TableVerifier {
             Upload.DATA_PREFIX,
             "",
             null,
-            page -> page.forEach(this::checkSize))
+            page -> page.forEach(object -> checkSize(object.key(), object)))
+        .thenCompose(unused -> checkImportedFiles())
         .thenCompose(unused -> probe.confirmHead())
         .thenCompose(this::reportMissingFiles);
   }
 
-  private void checkSize(ObjectInfo object) {
-    Expectation expected = unseenFiles.remove(object.key());
+  private CompletableFuture<Void> checkImportedFiles() {
+    List<String> locations =
+        unseenFiles.keySet().stream().filter(path -> !path.startsWith(Upload.DATA_PREFIX)).toList();
+    return Futures.mapConcurrently(
+            locations,
+            IMPORTED_FILE_CONCURRENCY,
+            location ->
+                importedFiles
+                    .findFile(location)
+                    .thenAccept(found -> found.ifPresent(object -> checkSize(location, object))))
+        .thenAccept(unused -> {});
+  }
+
+  private synchronized void checkSize(String path, ObjectInfo object) {
+    Expectation expected = unseenFiles.remove(path);
     if (expected != null && expected.byteCount() != object.byteCount()) {
       reportProblem(
           "File %s has %d bytes, expected %d"
-              .formatted(object.key(), object.byteCount(), expected.byteCount()));
+              .formatted(path, object.byteCount(), expected.byteCount()));
     }
   }
 

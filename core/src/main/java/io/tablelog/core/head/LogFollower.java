@@ -143,7 +143,7 @@ public final class LogFollower {
 
   private CompletableFuture<Void> openLog(long hintedSequence) {
     if (hintedSequence == 0) {
-      return LogSearch.findHead(log, 0, INITIAL_WINDOW_SIZE).thenCompose(this::advanceTo);
+      return LogSearch.findHeadBeyondGaps(log, 0, INITIAL_WINDOW_SIZE).thenCompose(this::advanceTo);
     }
     // The hinted object is requested first, because the next round of requests depends on it.
     CompletableFuture<Optional<LogFile>> hinted = log.findFile(hintedSequence);
@@ -152,12 +152,15 @@ public final class LogFollower {
             file ->
                 file.isEmpty() ? completedFuture(Optional.empty()) : loadRecentState(file.get()));
     // The search for the head overlaps the loading of the hinted state.
-    CompletableFuture<Long> head = LogSearch.findHead(log, hintedSequence, INITIAL_WINDOW_SIZE);
+    CompletableFuture<Long> head =
+        LogSearch.findHeadBeyondGaps(log, hintedSequence, INITIAL_WINDOW_SIZE);
     return hintedState.thenCompose(
         loaded ->
-            hinted.join().isEmpty()
-                ? openLog(0)
-                : head.thenCompose(sequence -> advanceFrom(loaded, sequence)));
+            head.thenCompose(
+                sequence ->
+                    hinted.join().isEmpty() && sequence == hintedSequence
+                        ? openLog(0)
+                        : advanceFrom(loaded, sequence)));
   }
 
   private CompletableFuture<Optional<TableState>> loadRecentState(LogFile file) {

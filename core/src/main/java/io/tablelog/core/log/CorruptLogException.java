@@ -7,4 +7,8 @@ public final class CorruptLogException extends RuntimeException {
   public CorruptLogException(long sequence, String problem) {
     super("Log object " + LogFile.getKey(sequence) + " " + problem);
   }
+
+  public static CorruptLogException createForMissingObject(long sequence) {
+    return new CorruptLogException(sequence, "is missing; log keys must never be deleted");
+  }
 }

@@ -111,11 +111,7 @@ public final class LogReader {
   private CompletableFuture<LogFile> fetchFile(long sequence) {
     return findFile(sequence)
         .thenApply(
-            file ->
-                file.orElseThrow(
-                    () ->
-                        new CorruptLogException(
-                            sequence, "is missing; log keys must never be deleted")));
+            file -> file.orElseThrow(() -> CorruptLogException.createForMissingObject(sequence)));
   }
 
   /**

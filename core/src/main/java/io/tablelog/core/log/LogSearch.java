@@ -19,7 +19,34 @@ public final class LogSearch {
   /** A longer backlog is skipped by search, because a checkpoint covers most of it. */
   private static final int MAXIMUM_WINDOW_SIZE = 256;
 
+  /** This many absent keys in a row end the log for a process that opens it. */
+  private static final int MIN_ABSENT_COUNT = 4;
+
   private LogSearch() {}
+
+  /**
+   * Like {@link #findHead}, but continues from the last object of each window instead of stopping
+   * at the first absent key. So a lost object is not taken for the end of the log.
+   */
+  public static CompletableFuture<Long> findHeadBeyondGaps(
+      LogReader log, long knownSequence, int windowSize) {
+    if (windowSize > MAXIMUM_WINDOW_SIZE) {
+      return findDistantHead(log, knownSequence)
+          .thenCompose(sequence -> findHeadBeyondGaps(log, sequence, 2 * FAN_OUT));
+    }
+    return Futures.collectResults(
+            LongStream.rangeClosed(1, windowSize)
+                .mapToObj(offset -> isAbsent(log, knownSequence + offset))
+                .toList())
+        .thenCompose(
+            absences -> {
+              int lastOffset = absences.lastIndexOf(false) + 1;
+              return windowSize - lastOffset >= MIN_ABSENT_COUNT
+                  ? completedFuture(knownSequence + lastOffset)
+                  : findHeadBeyondGaps(
+                      log, knownSequence + lastOffset, windowSize * WINDOW_GROWTH_FACTOR);
+            });
+  }
 
   /**
    * Returns a sequence that was the head at some moment during this call.
@@ -55,7 +82,7 @@ public final class LogSearch {
    * 1}. The condition must also hold for all later objects, and must not depend on records or
    * closed leases.
    */
-  public static CompletableFuture<Long> findFirst(
+  static CompletableFuture<Long> findFirst(
       LogReader log, long headSequence, Predicate<LogObject> condition) {
     // Most searches are for recent positions, which cached objects bound without any request.
     long below = 0;

@@ -7,14 +7,20 @@ import io.tablelog.core.log.LogFile;
  *
  * @param writerAddress the server that wrote it, or empty for a direct writer
  */
-public record LogPosition(long sequence, long checksum, long timestampMs, String writerAddress) {
-  static final LogPosition START = new LogPosition(0, 0, 0, "");
+public record LogPosition(
+    long sequence,
+    long checksum,
+    long timestampMs,
+    long timeReversalSequence,
+    String writerAddress) {
+  static final LogPosition START = new LogPosition(0, 0, 0, 0, "");
 
   static LogPosition of(LogFile file) {
     return new LogPosition(
         file.getSequence(),
         file.checksum(),
         file.body().getTimestampMs(),
+        file.body().getTimeReversalSequence(),
         file.body().getWriterAddress());
   }
 }

@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import static io.tablelog.core.engine.TestTable.scanFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +70,12 @@ final class RecoveryTest {
         table.store.putObject(object.key(), new byte[3]).join();
       }
     }
-    assertThat(table.engine.verifyTable().join().problems())
+    assertThat(
+            table
+                .engine
+                .verifyTable(location -> completedFuture(Optional.empty()))
+                .join()
+                .problems())
         .singleElement()
         .asString()
         .contains("checkpoint");
@@ -84,7 +91,8 @@ final class RecoveryTest {
         .isEqualTo(7);
     writer.writeCheckpoint().join();
     writer.awaitCheckpoint().join();
-    assertThat(writer.verifyTable().join().problems()).isEmpty();
+    assertThat(writer.verifyTable(location -> completedFuture(Optional.empty())).join().problems())
+        .isEmpty();
   }
 
   @Test
@@ -111,7 +119,12 @@ final class RecoveryTest {
   @Test
   void reportsACorruptLogObjectAndAMissingFile() {
     table.store.deleteObjects(List.of(TestTable.NAME + "/" + files.get(9).getPath())).join();
-    assertThat(table.engine.verifyTable().join().problems())
+    assertThat(
+            table
+                .engine
+                .verifyTable(location -> completedFuture(Optional.empty()))
+                .join()
+                .problems())
         .singleElement()
         .asString()
         .contains(files.get(9).getPath());

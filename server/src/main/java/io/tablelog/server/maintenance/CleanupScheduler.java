@@ -235,8 +235,10 @@ public final class CleanupScheduler implements AutoCloseable {
     runningCount--;
     if (succeeded) {
       table.succeededNanos = scheduler.getNanoTime();
-      if (table.version < 0
-          || computeDelayNanos(table, table.succeededNanos) > Duration.ofDays(1).toNanos()) {
+      boolean isIdle =
+          table.version < 0
+              || computeDelayNanos(table, table.succeededNanos) > Duration.ofDays(1).toNanos();
+      if (isIdle && !table.requested) {
         // The daily pass is enough from here on.
         tables.remove(name);
       }

@@ -56,7 +56,7 @@ record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
   /** Returns this response if its status is 2xx, and otherwise throws a classified exception. */
   S3Response requireSuccess() {
     if (!http.isSuccessful()) {
-      throw new StorageException(describeError(), isTransientError());
+      throw new StorageException(describeError(requestName), isTransientError());
     }
     return this;
   }
@@ -68,15 +68,16 @@ record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
   S3Response requireNoError() {
     String code = requireSuccess().findInBody(ERROR_CODE);
     if (!code.isEmpty()) {
-      throw new StorageException(describeError(), !PERMANENT_EMBEDDED_CODES.contains(code));
+      throw new StorageException(
+          describeError(requestName), !PERMANENT_EMBEDDED_CODES.contains(code));
     }
     return this;
   }
 
-  String describeError() {
+  String describeError(String subject) {
     String text =
         "%s failed with HTTP %d %s %s"
-            .formatted(requestName, getStatus(), findInBody(ERROR_CODE), findInBody(ERROR_MESSAGE))
+            .formatted(subject, getStatus(), findInBody(ERROR_CODE), findInBody(ERROR_MESSAGE))
             .strip();
     // A request to the wrong region gets 301 or 400, and the response to a HEAD has no body.
     return http.firstMatchingHeader("x-amz-bucket-region")

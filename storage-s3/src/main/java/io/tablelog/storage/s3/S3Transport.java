@@ -56,6 +56,9 @@ final class S3Transport implements AutoCloseable {
     byte[] readBody(InputStream body) throws IOException;
   }
 
+  /** The last failure explains any caller's timeout, so it must not name another caller's key. */
+  private static final String ANY_REQUEST = "A storage request";
+
   private final S3Settings settings;
   private final String bucket;
   private final EndpointBalancer balancer;
@@ -99,18 +102,19 @@ final class S3Transport implements AutoCloseable {
         S3Response response = executeRequest(requestName, signed, request, bodyReader);
         responded = true;
         lastFailure =
-            response.isTransientError() ? Optional.of(response.describeError()) : Optional.empty();
+            response.isTransientError()
+                ? Optional.of(response.describeError(ANY_REQUEST))
+                : Optional.empty();
         return response;
       } catch (IOException | IllegalStateException | RejectedExecutionException e) {
         String message =
-            "%s failed at %s: %s"
+            " failed at %s: %s"
                 .formatted(
-                    requestName,
                     endpoint.getBucketUri().getAuthority(),
                     Objects.requireNonNullElse(e.getMessage(), e.toString()));
-        lastFailure = Optional.of(message);
+        lastFailure = Optional.of(ANY_REQUEST + message);
         if (attempt == MAX_SEND_ATTEMPTS || !canResend(request, e)) {
-          throw new StorageException(message, !timeoutScheduler.isShutdown(), e);
+          throw new StorageException(requestName + message, !timeoutScheduler.isShutdown(), e);
         }
       } finally {
         balancer.releaseEndpoint(endpoint, responded);

@@ -65,7 +65,11 @@ class S3FailureTest {
         new S3ObjectStore(settings.withRequestTimeout(Duration.ofMillis(200)), "bucket")) {
       assertThat(store.createIfAbsent("key", new byte[byteCount]).join())
           .isEqualTo(CreateResult.UNKNOWN);
-      assertThat(store.findLastFailure()).get().asString().contains("timed out");
+      assertThat(store.findLastFailure())
+          .get()
+          .asString()
+          .contains("timed out")
+          .doesNotContain("bucket/");
     }
   }
 
@@ -130,7 +134,7 @@ class S3FailureTest {
   void retriesTransientErrorCode(int status, String code) throws IOException {
     ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
     assertFailure(store.getObject("key"), true);
-    assertThat(store.findLastFailure()).get().asString().contains(code);
+    assertThat(store.findLastFailure()).get().asString().contains(code).doesNotContain("bucket/");
   }
 
   @Test

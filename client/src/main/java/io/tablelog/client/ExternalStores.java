@@ -1,0 +1,55 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.runtime.HedgingObjectStore;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Opens the stores of absolute locations on demand, one for each bucket. Thread-safe. */
+public final class ExternalStores implements AutoCloseable {
+  private static final Pattern ABSOLUTE_PATH = Pattern.compile("(/|s3://[^/]+/)(.+)");
+
+  private final Map<String, String> environment;
+  private final Map<String, ObjectStore> storesByRoot = new ConcurrentHashMap<>();
+
+  /** Takes the S3 settings from the {@code AWS_*} variables in {@code environment}. */
+  public ExternalStores(Map<String, String> environment) {
+    this.environment = Map.copyOf(environment);
+  }
+
+  /** Returns whether {@code path} is an absolute path or an {@code s3://} URI. */
+  public static boolean isAbsolute(String path) {
+    return ABSOLUTE_PATH.matcher(path).matches();
+  }
+
+  /** Returns the key of {@code location} in its {@linkplain #getStore store}. */
+  public static String getKey(String location) {
+    return parseLocation(location).group(2);
+  }
+
+  /** Returns the store that holds {@code location}. It retries transient errors. */
+  public ObjectStore getStore(String location) {
+    return storesByRoot.computeIfAbsent(
+        parseLocation(location).group(1),
+        root ->
+            new HedgingObjectStore(
+                ObjectStores.openStore(root, environment), SystemScheduler.getInstance()));
+  }
+
+  @Override
+  public void close() {
+    storesByRoot.values().forEach(ObjectStore::close);
+  }
+
+  private static Matcher parseLocation(String location) {
+    Matcher matcher = ABSOLUTE_PATH.matcher(location);
+    checkArgument(matcher.matches(), "'%s' is not an absolute path or an s3:// URI", location);
+    return matcher;
+  }
+}

@@ -1,0 +1,67 @@
+package io.tablelog.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.runtime.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Checks that files from an unknown allocator are stored in this table. Paths are relative, and
+ * lease ids repeat across tables, so the log would accept a path of another table.
+ */
+record FilePresence(TableSession session) {
+  private static final int CONCURRENCY = 64;
+
+  /** Fails unless all {@code files} exist, or {@code batch} is already committed. */
+  CompletableFuture<Void> checkFiles(List<DataFile> files, BatchId batch) {
+    // The commit loop judges the paths that belong to no lease.
+    List<DataFile> leased = files.stream().filter(file -> file.findUpload() != null).toList();
+    return Futures.mapConcurrently(
+            leased,
+            CONCURRENCY,
+            file -> session.getParts().getObjectStore().headObject(file.getPath()))
+        .thenCompose(
+            objects -> {
+              int missingIndex = objects.indexOf(Optional.empty());
+              return missingIndex < 0
+                  ? completedFuture(null)
+                  : requireCommitted(batch, leased.get(missingIndex));
+            });
+  }
+
+  /** Cleanup may have deleted a file of a committed batch, a closed lease or a dropped table. */
+  private CompletableFuture<Void> requireCommitted(BatchId batch, DataFile missing) {
+    long leaseId = requireNonNull(missing.findUpload()).leaseId();
+    String problem =
+        "File %s does not exist in %s".formatted(missing.getPath(), session.getLocation());
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder()
+            .setTable(session.getName())
+            .setIncludesLeases(true)
+            .setBatch(batch.toKey(session.getIncarnation()));
+    return session
+        .getService()
+        .readSnapshot(request.build())
+        .thenAccept(
+            head -> {
+              if (head.hasBatch()) {
+                return;
+              }
+              if (!head.getExists() || head.getIncarnation() != session.getIncarnation()) {
+                throw new TableDroppedException(problem + ", and the table has been dropped");
+              }
+              if (head.getLeasesList().stream().noneMatch(lease -> lease.getId() == leaseId)) {
+                throw new LeaseClosedException(
+                    "%s, and its leaseId=%d is closed or belongs to another table; write the files again"
+                        .formatted(problem, leaseId));
+              }
+              throw new IllegalArgumentException(
+                  problem + ": it was never written, or its path was allocated for another table");
+            });
+  }
+}

@@ -1,0 +1,92 @@
+package io.tablelog.server.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.server.metrics.ServerMetrics;
+import io.tablelog.storage.MemoryObjectStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The server never commits to the table, so only its daily and weekly passes clean it. */
+@Timeout(120)
+class CleanupSchedulerTest {
+  private static final String TABLE = "tags";
+  private static final int HOURS_PER_WEEK = 168;
+
+  /** The hour of the table's weekly pass. */
+  private final Instant weeklyTime =
+      Instant.EPOCH.plus(
+          Duration.ofHours(
+              3000L * HOURS_PER_WEEK - Math.floorMod(TABLE.hashCode(), HOURS_PER_WEEK)));
+
+  private volatile Instant wallTime = weeklyTime.minus(Duration.ofHours(25));
+  private final MemoryObjectStore store = new MemoryObjectStore(() -> wallTime);
+  private final Scheduler scheduler =
+      Reflection.newProxy(
+          Scheduler.class,
+          (proxy, method, arguments) ->
+              method.getName().equals("getWallTime")
+                  ? wallTime
+                  : method.invoke(SystemScheduler.getInstance(), arguments));
+
+  @Test
+  void cleansDailyAndSweepsFullyWeekly() throws InterruptedException {
+    FileAllocator allocator;
+    try (Catalog catalog = Catalog.builder().setObjectStore(store).setScheduler(scheduler).build();
+        Transaction abandoned =
+            catalog.createTable(TABLE, TableDefinition.parseText("id int")).beginTransaction()) {
+      allocator = abandoned.getFileAllocator();
+    }
+    EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
+    CleanupScheduler cleanup =
+        new CleanupScheduler(
+            pool,
+            scheduler,
+            "server",
+            List.of("server"),
+            CleanupSchedule.DEFAULT,
+            new ServerMetrics(scheduler));
+    try {
+      String orphanKey = writeOrphan(allocator);
+      wallTime = weeklyTime.minus(Duration.ofDays(1));
+      while (pool.getEngine(TABLE)
+              .confirmHead()
+              .join()
+              .getHeader()
+              .getCleanupProgress()
+              .getSweptSequence()
+          == 0) {
+        Thread.sleep(20);
+      }
+      assertThat(store.headObject(orphanKey).join()).isEmpty();
+
+      // Only a full sweep lists a lease again.
+      String lateKey = writeOrphan(allocator);
+      wallTime = weeklyTime;
+      while (store.headObject(lateKey).join().isPresent()) {
+        Thread.sleep(20);
+      }
+    } finally {
+      cleanup.close();
+      pool.shutDown().join();
+    }
+  }
+
+  private String writeOrphan(FileAllocator allocator) {
+    String key = TABLE + "/" + allocator.allocatePath();
+    store.putObject(key, new byte[1]).join();
+    return key;
+  }
+}
