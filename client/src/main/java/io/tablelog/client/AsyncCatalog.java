@@ -140,7 +140,12 @@ public final class AsyncCatalog {
                 .thenCompose(
                     names ->
                         Futures.mapConcurrently(names, LIST_CONCURRENCY, this::findReadableTable))
-                .thenApply(names -> names.stream().flatMap(Optional::stream).toList()));
+                .thenApply(names -> names.stream().flatMap(Optional::stream).toList())
+                .thenCompose(
+                    names ->
+                        names.isEmpty()
+                            ? checkAuthentication().thenApply(unused -> names)
+                            : completedFuture(names)));
   }
 
   public CompletableFuture<Committed> dropTable(String name) {
@@ -212,6 +217,19 @@ public final class AsyncCatalog {
                                 warehouse.findLastFailure().orElse("no response from its storage")),
                         true)));
     return names.whenComplete((listed, failure) -> deadline.cancelTask());
+  }
+
+  /**
+   * Fails if the servers reject this client's token or warehouse, which would otherwise look like a
+   * missing right on every table. They check those before a table's name, and its rights after it.
+   */
+  private CompletableFuture<Void> checkAuthentication() {
+    return Futures.recoverFailure(
+        Failures.callTranslated(
+                () -> createService("", scheduler).readSnapshot(ReadRequest.getDefaultInstance()))
+            .thenAccept(unused -> {}),
+        IllegalArgumentException.class,
+        invalidName -> completedFuture(null));
   }
 
   private CompletableFuture<Optional<String>> findReadableTable(String name) {

@@ -107,7 +107,11 @@ public final class Catalog implements AutoCloseable {
     return new Table(Blocking.awaitResult(catalog.loadTable(name, scheduler)), this);
   }
 
-  /** Returns the sorted names of the tables that the caller may read. */
+  /**
+   * Returns the sorted names of the tables that the caller may read.
+   *
+   * @throws PermissionDeniedException if the servers reject the token or the warehouse
+   */
   public List<String> listTables() {
     return Blocking.awaitResult(catalog.listTables());
   }

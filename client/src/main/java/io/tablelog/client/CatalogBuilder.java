@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.routing.RoutingSettings;
@@ -174,8 +175,10 @@ public final class CatalogBuilder {
     Supplier<TableService> services =
         connections.isEmpty()
             ? engines::getPool
-            : new ServerRouter(
-                    clientScheduler, connections, directFallback ? engines::getPool : null, routing)
+            : createRouter(
+                    clientScheduler,
+                    connections,
+                    new FallbackService(engines, holder.getTokenFingerprint()))
                 ::createService;
     return new Catalog(
         new AsyncCatalog(clientScheduler, store, services, settings),
@@ -189,6 +192,17 @@ public final class CatalogBuilder {
             store.close();
           }
         });
+  }
+
+  private ServerRouter createRouter(
+      Scheduler clientScheduler,
+      Map<String, GrpcConnection> connections,
+      FallbackService fallback) {
+    return new ServerRouter(
+        clientScheduler,
+        Maps.transformValues(connections, fallback::observeConnection),
+        directFallback ? () -> fallback : null,
+        routing);
   }
 
   private ObjectStore openStore() {

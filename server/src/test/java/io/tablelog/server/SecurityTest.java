@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.DurableLease;
 import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableCreation;
+import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
@@ -135,6 +140,62 @@ class SecurityTest extends ServerFixture {
   }
 
   @Test
+  void keepsTheRightsAndThePrincipalInDirectFallback() {
+    Catalog dashboard = closeLater(configureFallback("dashboard").build());
+    Table read = dashboard.loadTable(TABLE);
+    Table written = closeLater(configureFallback("stream").build()).loadTable(TABLE);
+    long otherLeaseId = openAs("other").loadTable(TABLE).openLease(Duration.ofHours(1)).getId();
+    server.close();
+
+    assertThatThrownBy(() -> dashboard.dropTable(TABLE))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> dashboard.loadTable("salaries"))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> written.releaseLease(otherLeaseId))
+        .isInstanceOf(PermissionDeniedException.class);
+    appendBatch(written, "writer", 1);
+    assertThat(read.readHistory(1, 2))
+        .extracting(HistoryEntry::principal)
+        .containsExactly("stream");
+    assertThat(read.getLeases())
+        .extracting(LeaseInfo::principal)
+        .containsExactlyInAnyOrder("other", "stream");
+  }
+
+  @Test
+  void doesNotFallBackWithATokenThatNoServerHasConfirmed() {
+    Catalog catalog =
+        closeLater(configureFallback("admin").setRequestTimeout(Duration.ofSeconds(2)).build());
+    server.close();
+
+    assertThatThrownBy(() -> catalog.dropTable(TABLE))
+        .isInstanceOf(TableUnavailableException.class);
+  }
+
+  @Test
+  void refusesToListTablesForAnUnknownToken() {
+    assertThatThrownBy(openAs("stranger")::listTables)
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageContaining("token");
+    openAs("admin").dropTable(TABLE);
+    assertThat(openAs("dashboard").listTables()).isEmpty();
+  }
+
+  @Test
+  void requiresTheAdminRightForAWriteThatChangesTheDefinition() {
+    Catalog stream = openAs("stream");
+    try (TableCreation replacement = stream.beginReplace(TABLE, DEFINITION);
+        Transaction alteration = stream.loadTable(TABLE).beginTransaction()) {
+      alteration.setSchemaChanges(SchemaChange.renameColumn("id", "key"));
+
+      assertThatThrownBy(replacement::commitWithoutBatchId)
+          .isInstanceOf(PermissionDeniedException.class);
+      assertThatThrownBy(alteration::commitWithoutBatchId)
+          .isInstanceOf(PermissionDeniedException.class);
+    }
+  }
+
+  @Test
   void doesNotFallBackToDirectModeAfterADenial() {
     Catalog unknown =
         closeLater(
@@ -256,11 +317,14 @@ class SecurityTest extends ServerFixture {
   }
 
   private Catalog openAs(String principal) {
-    return closeLater(
-        configureClient(server.getAddress())
-            .setTrustedCertificates(tls.certificateChain())
-            .setToken(principal + "-secret")
-            .build());
+    return closeLater(configureFallback(principal).setDirectFallback(false).build());
+  }
+
+  private CatalogBuilder configureFallback(String principal) {
+    return configureClient(server.getAddress())
+        .setTrustedCertificates(tls.certificateChain())
+        .setToken(principal + "-secret")
+        .setDirectFallback(true);
   }
 
   private HttpResponse<String> fetchAs(String path, String authorization) {

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tablelog.core.message.TokenPrincipals;
+import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.LeaseHolders;
 import java.io.IOException;

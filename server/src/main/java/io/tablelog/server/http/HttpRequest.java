@@ -1,6 +1,6 @@
 package io.tablelog.server.http;
 
-import io.tablelog.server.access.Caller;
+import io.tablelog.core.service.Caller;
 import java.net.URI;
 
 /**

@@ -10,13 +10,13 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.LeaseRenewals;
+import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
-import io.tablelog.server.access.Caller;
-import io.tablelog.server.access.Right;
 import io.tablelog.server.metrics.ServerMetrics;
 import java.time.Duration;
 import java.util.Map;
@@ -194,9 +194,10 @@ public final class RequestGate {
                   .readSnapshot(request)
                   .thenApply(
                       response -> {
-                        if (request.hasPredicate()) {
-                          planListener.accept(request.getTable());
+                        if (!request.hasPredicate()) {
+                          return response.toBuilder().setCallerRights(caller.toProto()).build();
                         }
+                        planListener.accept(request.getTable());
                         return response;
                       }));
     }

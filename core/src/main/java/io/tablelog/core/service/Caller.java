@@ -1,11 +1,13 @@
-package io.tablelog.server.access;
+package io.tablelog.core.service;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import com.google.common.collect.Maps;
 import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.message.CallerRights;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.LeaseRestriction;
 import io.tablelog.core.message.TokenPrincipals;
-import io.tablelog.core.service.ServiceException;
 import java.util.Map;
 
 /**
@@ -46,6 +48,22 @@ public record Caller(String principal, Map<String, Right> rights, TokenPrincipal
           LeaseRestriction.newBuilder().setPrincipal(principal).setTokens(tokens));
     }
     return authorized.build();
+  }
+
+  /** Returns the caller that a server described. An unknown right allows nothing. */
+  public static Caller fromProto(CallerRights proto, TokenPrincipals tokens) {
+    return new Caller(
+        proto.getPrincipal(),
+        Maps.transformValues(
+            proto.getRightsMap(), name -> Enums.getIfPresent(Right.class, name).or(Right.NONE)),
+        tokens);
+  }
+
+  public CallerRights toProto() {
+    return CallerRights.newBuilder()
+        .setPrincipal(principal)
+        .putAllRights(Maps.transformValues(rights, Right::name))
+        .build();
   }
 
   public boolean hasRight(String table, Right right) {

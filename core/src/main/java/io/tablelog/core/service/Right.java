@@ -1,4 +1,4 @@
-package io.tablelog.server.access;
+package io.tablelog.core.service;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
