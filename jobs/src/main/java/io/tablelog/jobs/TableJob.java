@@ -21,6 +21,14 @@ public abstract class TableJob implements Job {
     this.operation = operation;
   }
 
+  public final Table getTable() {
+    return table;
+  }
+
+  public final String getOperation() {
+    return operation;
+  }
+
   @Override
   public final JobResult commitBatch(BatchId batch) {
     return table

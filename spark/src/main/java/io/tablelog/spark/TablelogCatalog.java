@@ -1,6 +1,7 @@
 package io.tablelog.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
@@ -121,7 +122,7 @@ public final class TablelogCatalog
       Identifier identifier, Function<String, TableVersion> loader) {
     try {
       return namespaceExists(identifier.namespace())
-          ? Optional.of(loader.apply(identifier.name()))
+          ? Optional.of(callInterruptibly(() -> loader.apply(identifier.name())))
           : Optional.empty();
     } catch (TableNotFoundException e) {
       return Optional.empty();

@@ -5,6 +5,7 @@ import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.CopyOnWriteOperation;
+import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.SinkRun;
 import io.tablelog.spark.write.TablelogWriteBuilder;
 import java.util.EnumSet;
@@ -29,6 +30,7 @@ import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperationBuilder;
 import org.apache.spark.sql.connector.write.RowLevelOperationInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /**
@@ -60,6 +62,17 @@ class TablelogTable
   @Override
   public SinkRun getSinkRun() {
     return sinkRun;
+  }
+
+  @Override
+  public TableVersion mergeColumns(StructType input) {
+    var definition = version.table().getSnapshot().getDefinition();
+    var changes = SchemaEvolution.findChanges(definition.getSchema(), input);
+    if (changes.length > 0) {
+      version.table().alterTable(TableDefinitions.convertChanges(definition, changes));
+    }
+    return new TableVersion(
+        version.table(), version.table().getSnapshot(), version.storage(), false);
   }
 
   @Override

@@ -150,6 +150,18 @@ class StreamingTest extends StreamFixture {
   }
 
   @Test
+  void appliesSinkOptions() throws Exception {
+    runStream(
+        readInput().selectExpr("id", "'a' AS p", "p AS tag"),
+        "output",
+        "checkpoint",
+        Map.of("mergeSchema", "true", "optimizeWrite", "true", "maxRecordsPerFile", "2"));
+    assertThat(queryRows("SELECT id, tag FROM output"))
+        .containsExactlyInAnyOrder("1,a", "2,b", "3,c");
+    assertThat(listFiles("output")).hasSize(2);
+  }
+
+  @Test
   void selectsFileColumn() throws Exception {
     runStream(readInput().select("_file", "id"), "files", "checkpoint", Map.of());
     assertThat(queryRows("SELECT * FROM files"))

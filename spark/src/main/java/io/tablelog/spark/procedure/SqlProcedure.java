@@ -63,8 +63,7 @@ record SqlProcedure(
     Result commitJob(Job job) {
       Map<String, String> options = new HashMap<>();
       values.forEach((parameter, value) -> options.put(parameter.replace('_', '-'), value));
-      JobResult result =
-          BatchIds.takeBatchId(options).map(job::commitBatch).orElseGet(job::commitWithoutBatchId);
+      JobResult result = BatchIds.commitJob(job, options);
       return new Result(
           "version BIGINT, duplicate BOOLEAN, added_file_count BIGINT, removed_file_count BIGINT, round_count INT",
           result.version(),

@@ -50,7 +50,7 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
     this.options = new StreamOptions(options);
     this.plannedVersion = plannedVersion;
     this.table = plannedVersion.table();
-    this.tableId = plannedVersion.getTableId();
+    this.tableId = table.getId();
     this.incarnation = plannedVersion.snapshot().getIncarnation();
     this.head = readHead(plannedVersion);
   }

@@ -1,5 +1,7 @@
 package io.tablelog.spark.read;
 
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+
 import com.google.common.math.LongMath;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
@@ -57,7 +59,7 @@ public abstract class FileScan
   }
 
   List<DataFile> planFiles() {
-    return version.snapshot().scanFiles(predicate);
+    return callInterruptibly(() -> version.snapshot().scanFiles(predicate));
   }
 
   synchronized void retainFiles(java.util.function.Predicate<DataFile> condition) {

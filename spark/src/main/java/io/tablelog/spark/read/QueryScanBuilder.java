@@ -1,5 +1,7 @@
 package io.tablelog.spark.read;
 
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+
 import com.google.common.base.Suppliers;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
@@ -75,7 +77,9 @@ public final class QueryScanBuilder extends TablelogScanBuilder
     super(version.getSchema());
     this.version = version;
     this.options = options;
-    this.files = Suppliers.memoize(() -> version.snapshot().scanFiles(convertPredicates()));
+    this.files =
+        Suppliers.memoize(
+            () -> callInterruptibly(() -> version.snapshot().scanFiles(convertPredicates())));
   }
 
   /** Returns the conjuncts that Spark must evaluate: all but those that partitions decide. */

@@ -9,6 +9,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.TableJob;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
@@ -53,6 +56,19 @@ public final class BatchIds {
       }
     }
     return batch;
+  }
+
+  /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
+  public static JobResult commitJob(Job job, Map<String, String> options) {
+    if (job instanceof TableJob change) {
+      // The job's own lookup lacks the checks of a micro-batch.
+      var unused = findDuplicate(change.getTable(), options, change.getOperation());
+    }
+    JobResult result =
+        callInterruptibly(
+            () -> takeBatchId(options).map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
+    CommitReports.storeCommit(new Committed(result.version(), result.duplicate()));
+    return result;
   }
 
   /** Returns the original commit if a write with {@code options} is a rerun. Changes no setting. */

@@ -18,9 +18,7 @@ public final class CommitReports {
 
   /** Stores {@code committed} in the active session's settings, and logs it. */
   public static void reportCommit(Table table, Committed committed) {
-    SQLConf settings = SparkSession.active().sessionState().conf();
-    describeCommit(committed)
-        .forEach((name, value) -> settings.setConfString(PREFIX + name, value));
+    storeCommit(committed);
     if (committed.duplicate()) {
       LOG.warn(
           "The write changed nothing: table {} already has its batch in version={}",
@@ -29,6 +27,12 @@ public final class CommitReports {
     } else {
       LOG.info("The write left table {} at version={}", table.getName(), committed.version());
     }
+  }
+
+  static void storeCommit(Committed committed) {
+    SQLConf settings = SparkSession.active().sessionState().conf();
+    describeCommit(committed)
+        .forEach((name, value) -> settings.setConfString(PREFIX + name, value));
   }
 
   static Map<String, String> describeCommit(Committed committed) {

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.StreamSchemas;
@@ -34,7 +35,14 @@ import org.jspecify.annotations.Nullable;
 /** The streaming sink's write of one micro-batch. */
 final class MicroBatchWrite implements StreamingWrite {
   private static final OptionSet OPTIONS =
-      OptionSet.of("stream sink option", BatchIds.WRITER_ID, OptionSpec.ofBoolean("shuffle"))
+      OptionSet.of(
+              "stream sink option",
+              BatchIds.WRITER_ID,
+              WriteOptions.MERGE_SCHEMA,
+              // Iceberg needs this for unsorted input. This sink sorts its input, so both values
+              // work.
+              OptionSpec.ofBoolean("fanout-enabled"))
+          .withOptions(WriteOptions.FILE_OPTIONS)
           .withSparkOptions("path", "checkpointLocation", "queryName")
           .withRemedy(
               "the sink identifies each micro-batch itself",
@@ -48,8 +56,9 @@ final class MicroBatchWrite implements StreamingWrite {
               "overwrite-mode");
 
   private final StreamExecution query = StreamingQueries.getCurrentQuery();
-  private final SinkRun run = ((SinkRun.SinkTable) query.sink()).getSinkRun();
-  private final TableVersion target;
+  private final SinkRun.SinkTable sink = (SinkRun.SinkTable) query.sink();
+  private final SinkRun run = sink.getSinkRun();
+  private final Table table = sink.getTableVersion().table();
   private final LogicalWriteInfo info;
   private final OptionValues options;
   private final String operation;
@@ -58,41 +67,54 @@ final class MicroBatchWrite implements StreamingWrite {
 
   /** The head is read while the tasks run, so that its latency is not added to the micro-batch. */
   private record StartedWrite(
-      DriverCommit commit, Optional<Committed> duplicate, CompletableFuture<Snapshot> head) {}
-
-  MicroBatchWrite(
       TableVersion target,
-      LogicalWriteInfo info,
-      String operation,
-      @Nullable Replacement replacement) {
+      DriverCommit commit,
+      Optional<Committed> duplicate,
+      CompletableFuture<Snapshot> head) {}
+
+  MicroBatchWrite(LogicalWriteInfo info, String operation, @Nullable Replacement replacement) {
     checkArgument(
         query instanceof MicroBatchExecution,
         "The Tablelog sink does not support the continuous trigger");
-    this.target = target;
     this.info = info;
     this.options = OPTIONS.parseOptions(info.options().asCaseSensitiveMap());
     this.operation = "streaming " + operation;
     this.replacement = replacement;
   }
 
+  /** A shuffle gives fewer files, but adds a stage to every micro-batch. */
+  static boolean shufflesRows(LogicalWriteInfo info) {
+    return new WriteOptions(OPTIONS.parseOptions(info.options().asCaseSensitiveMap()))
+        .findShuffle()
+        .orElse(false);
+  }
+
   /** A duplicate still runs its tasks, because they also rebuild the query's state. */
   @Override
   public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo physicalInfo) {
-    var conversion = InputColumns.createConversion(target, info.schema());
     StartedWrite write = callInterruptibly(this::startWrite);
     started = write;
     return new TaskWriterFactory(
-        target.getFiles(), write.commit().getFileAllocator(), FileLimits.DEFAULT, conversion);
+        write.target().getFiles(),
+        write.commit().getFileAllocator(),
+        new WriteOptions(options).getFileLimits(),
+        InputColumns.createConversion(write.target(), info.schema()));
   }
 
   private StartedWrite startWrite() {
     Optional<Committed> duplicate =
-        run.beginMicroBatch(
-            query, target.table(), options.findValue(BatchIds.WRITER_ID), operation);
+        run.beginMicroBatch(query, table, options.findValue(BatchIds.WRITER_ID), operation);
+    TableVersion target =
+        run.resolveTarget(
+            () ->
+                WriteOptions.mergesSchema(info.options())
+                    ? sink.mergeColumns(info.schema())
+                    : sink.getTableVersion());
     return new StartedWrite(
+        target,
         new DriverCommit(target, operation, ReadSet.findReads(target), replacement),
         duplicate,
-        target.table().getAsync().getSnapshot(Duration.ZERO));
+        table.getAsync().getSnapshot(Duration.ZERO));
   }
 
   @Override
@@ -108,18 +130,20 @@ final class MicroBatchWrite implements StreamingWrite {
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {
     if (write.duplicate().isPresent()) {
       write.commit().releaseLease();
-      CommitReports.reportCommit(target.table(), write.duplicate().get());
+      CommitReports.reportCommit(table, write.duplicate().get());
       return write.duplicate().get();
     }
-    checkWrittenColumns(Interrupts.awaitResult(write.head()).getDefinition().getSchema());
+    checkWrittenColumns(
+        write.target().getSchema(),
+        Interrupts.awaitResult(write.head()).getDefinition().getSchema());
     return write
         .commit()
         .commitFiles(PartitionedWrite.collectFiles(messages), Optional.of(run.getBatchId(query)));
   }
 
-  private void checkWrittenColumns(Schema current) {
+  private void checkWrittenColumns(Schema planned, Schema current) {
     List<Field> written =
-        target.getSchema().getFields().stream()
+        planned.getFields().stream()
             .filter(
                 field ->
                     Arrays.stream(info.schema().fieldNames())
@@ -130,7 +154,7 @@ final class MicroBatchWrite implements StreamingWrite {
         replaced.isEmpty(),
         "Field %s of table %s was dropped or replaced while the stream was writing it; restart the query",
         replaced.map(Field::name).orElse(""),
-        target.table().getName());
+        table.getName());
   }
 
   @Override

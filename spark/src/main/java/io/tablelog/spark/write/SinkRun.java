@@ -7,10 +7,14 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.VersionedTable;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.spark.sql.connector.read.streaming.ReportsSinkMetrics;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SinkRun {
   private @Nullable String writerId;
+  private @Nullable TableVersion target;
   private volatile Map<String, String> metrics = Map.of();
 
   /** A table as the sink of a query. Spark keeps one such object for the whole run. */
-  public interface SinkTable extends ReportsSinkMetrics {
+  public interface SinkTable extends VersionedTable, ReportsSinkMetrics {
     SinkRun getSinkRun();
+
+    /** Adds and widens columns until the table can store {@code input}, and returns its head. */
+    TableVersion mergeColumns(StructType input);
 
     @Override
     default Map<String, String> metrics() {
@@ -63,6 +71,14 @@ public final class SinkRun {
     }
     writerId = current.writerId();
     return duplicate;
+  }
+
+  /** Returns the version whose schema the whole run writes. The first call loads it. */
+  TableVersion resolveTarget(Supplier<TableVersion> loadTarget) {
+    if (target == null) {
+      target = loadTarget.get();
+    }
+    return target;
   }
 
   BatchId getBatchId(StreamExecution query) {

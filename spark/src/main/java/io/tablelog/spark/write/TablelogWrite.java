@@ -43,7 +43,7 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   @Override
   boolean shufflesRows() {
     return streaming
-        ? info.options().getBoolean("shuffle", false)
+        ? MicroBatchWrite.shufflesRows(info)
         : WriteOptions.parseOptions(info.options().asCaseSensitiveMap()).findShuffle().orElse(true);
   }
 
@@ -83,7 +83,7 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   @Override
   public StreamingWrite toStreaming() {
     streaming = true;
-    return new MicroBatchWrite(target, info, operation, findReplacement.get().orElse(null));
+    return new MicroBatchWrite(info, operation, findReplacement.get().orElse(null));
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class WriteOptions {
   private static final OptionSpec<String> OVERWRITE_MODE =
       OptionSpec.ofChoice("partitionOverwriteMode", "static", "dynamic")
           .withAliases("overwrite-mode");
-  private static final OptionSpec<Boolean> MERGE_SCHEMA = OptionSpec.ofBoolean("mergeSchema");
+  static final OptionSpec<Boolean> MERGE_SCHEMA = OptionSpec.ofBoolean("mergeSchema");
   private static final OptionSpec<Boolean> OVERWRITE_SCHEMA =
       OptionSpec.ofBoolean("overwriteSchema");
 
