@@ -10,6 +10,7 @@ import io.tablelog.client.Change;
 import io.tablelog.client.Committed;
 import io.tablelog.client.ScanPlan;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -107,6 +108,14 @@ class JavaApiExamplesTest {
 
         assertThat(table.getSnapshot().getVersion()).isEqualTo(4);
         assertThat(table.planScan(sport).files()).hasSize(1).isNotEqualTo(current.files());
+
+        try (TableCreation creation =
+            catalog.beginCreateOrReplace("daily", table.getDefinition())) {
+          // Write the files to creation.getObjectStore(), and add them as in an append.
+          creation.commitBatch(BatchId.of("report", 1));
+        }
+
+        assertThat(catalog.listTables()).containsExactly("daily", "tags");
       }
     }
   }

@@ -12,6 +12,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.verification.ReferenceModel.Intent;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +81,10 @@ final class Operations {
               drawFilter(),
               loop.drawElement(
                   List.of(Duration.ZERO, Duration.ofSeconds(1), tick.multipliedBy(100))));
-      case TIME_TRAVEL -> table.travelToVersion(drawFilter(), drawVersion());
+      case TIME_TRAVEL ->
+          loop.drawChance(0.3)
+              ? travelToTime()
+              : table.travelToVersion(drawFilter(), drawVersion());
       case READ_CHANGES -> readChanges();
       case FIND_BATCH -> table.checkBatchLookup(batch);
       case ALTER -> alterTable();
@@ -170,6 +174,9 @@ final class Operations {
         .thenCompose(
             transaction -> {
               transaction.removeFiles(List.of(file));
+              if (transaction.getSnapshot().getFormatVersion() > 1 && loop.drawChance(0.3)) {
+                transaction.setSchemaChanges(drawSchemaChanges());
+              }
               transaction.setOperation(intent.label);
               return table
                   .checkCommit(batch, intent, false, () -> transaction.commitBatch(batch))
@@ -186,6 +193,24 @@ final class Operations {
             new ReplacementJob(cluster, table.client, drawFilter(), loop.drawDuration(tick))
                 .replaceTable(batch);
     return job.get().thenCompose(unused -> runSometimes(job));
+  }
+
+  private CompletableFuture<?> travelToTime() {
+    ReferenceModel model = cluster.model;
+    long timestampMs = model.drawTimestampMs();
+    long minimumVersion = model.findStampedVersion(timestampMs, model.getSequence());
+    return table
+        .table
+        .getSnapshotAt(Instant.ofEpochMilli(timestampMs))
+        .thenAccept(
+            snapshot ->
+                loop.checkInvariant(
+                    minimumVersion <= snapshot.getVersion()
+                        && snapshot.getVersion()
+                            <= model.findStampedVersion(timestampMs, model.getSequence()),
+                    "P2: a time selected the wrong version",
+                    snapshot.getVersion(),
+                    minimumVersion));
   }
 
   private CompletableFuture<?> restoreVersion(BatchId batch) {
@@ -217,8 +242,12 @@ final class Operations {
   }
 
   private CompletableFuture<?> alterTable() {
+    return table.table.alterTable(drawSchemaChanges());
+  }
+
+  private List<SchemaChange> drawSchemaChanges() {
     String column = "c" + table.client.node().createUniqueId();
-    return table.table.alterTable(List.of(SchemaChange.addColumn(column, PrimitiveType.INT)));
+    return List.of(SchemaChange.addColumn(column, PrimitiveType.INT));
   }
 
   private CompletableFuture<Void> runSometimes(Supplier<CompletableFuture<Void>> step) {

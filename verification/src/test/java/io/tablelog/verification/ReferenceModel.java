@@ -56,6 +56,9 @@ final class ReferenceModel {
     }
   }
 
+  /** The timestamp of a log object, and the version after it. */
+  private record Stamp(long timestampMs, long version) {}
+
   private record BatchKey(long incarnation, String writerId, long batchNumber) {}
 
   final ProtectionModel protection;
@@ -67,6 +70,7 @@ final class ReferenceModel {
   private final Map<BatchKey, Version> versionsByBatch = new HashMap<>();
   private final Map<String, Intent> intents = new HashMap<>();
   private final Map<String, List<Row>> rowsByPath = new HashMap<>();
+  private final List<Stamp> stamps = new ArrayList<>();
   private long sequence;
 
   ReferenceModel(EventLoop loop, SimulatedStorage storage) {
@@ -101,6 +105,20 @@ final class ReferenceModel {
   Version findVersionAt(long nanoTime) {
     return Iterables.find(
         Lists.reverse(versions), version -> version.commitNanos() <= nanoTime, versions.get(0));
+  }
+
+  long drawTimestampMs() {
+    return loop.drawElement(stamps).timestampMs();
+  }
+
+  /** Returns the version after the last of {@code objectCount} objects stamped by that time. */
+  long findStampedVersion(long timestampMs, long objectCount) {
+    return stamps.stream()
+        .limit(objectCount)
+        .filter(stamp -> stamp.timestampMs() <= timestampMs)
+        .mapToLong(Stamp::version)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the version that holds the batch, or null. */
@@ -151,6 +169,7 @@ final class ReferenceModel {
         format.applyRecord(record, getHead().number());
       }
       format.checkObject(object);
+      stamps.add(new Stamp(object.getTimestampMs(), getHead().number()));
     } catch (RuntimeException failure) {
       loop.reportViolation("P1: log object " + sequence + " names unreadable metadata", failure);
     }
