@@ -31,7 +31,7 @@ abstract class ScenarioTest {
   @BeforeEach
   void createTable() {
     storage.heldRequestListener = heldRequests::add;
-    loop.awaitResult(startClient().catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+    loop.awaitResult(startCreator().catalog().createTable(Cluster.TABLE, Row.DEFINITION));
   }
 
   /** Checks from a new process that each retained version is readable and that its files exist. */
@@ -47,7 +47,12 @@ abstract class ScenarioTest {
     assertThat(loop.awaitResult(cluster.verifyTable(reader.client)).problems()).isEmpty();
   }
 
-  Cluster.Client startClient() {
+  /** Starts the client that creates the table, and so chooses its format version. */
+Cluster.Client startCreator() {
+return startClient();
+}
+
+Cluster.Client startClient() {
     return cluster.startClient("client", true);
   }
 

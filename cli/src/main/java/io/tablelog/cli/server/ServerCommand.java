@@ -104,8 +104,8 @@ public final class ServerCommand extends BaseCommand {
       names = "--retention",
       paramLabel = "DURATION",
       description =
-          "How long a superseded version stays readable, in tables without a retention property (default: 7d).")
-  private Duration retention = CleanupSchedule.DEFAULT.retention();
+          "How long a superseded version stays readable, in tables without a retention property (default: the longest retention that was ever chosen for the table, and at least 7d).")
+  private Optional<Duration> retention = CleanupSchedule.DEFAULT.retention();
 
   @Option(names = "--no-cleanup", description = "Schedule no cleanup.")
   private boolean noCleanup;

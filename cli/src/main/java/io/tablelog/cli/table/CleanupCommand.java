@@ -29,7 +29,7 @@ public final class CleanupCommand extends CatalogCommand {
       names = "--retention",
       paramLabel = "DURATION",
       description =
-          "How long a superseded version stays readable (default and minimum: the table's retention property; without one, the default is 7d).")
+          "How long a superseded version stays readable (default and minimum: the table's retention property; without one, the default is the longest retention that was ever chosen for the table, and at least 7d).")
   private @Nullable Duration retention;
 
   @Option(names = "--dry-run", description = "Report what would be deleted, and change nothing.")
@@ -44,7 +44,7 @@ public final class CleanupCommand extends CatalogCommand {
   protected void runWithCatalog(Catalog catalog) {
     CleanupOptions options =
         new CleanupOptions(
-            Optional.ofNullable(retention), dryRun, fullSweep, CleanupOptions.DEFAULT.leaseGrace());
+            Optional.ofNullable(retention), Optional.empty(), dryRun, fullSweep, CleanupOptions.DEFAULT.leaseGrace());
     CleanupResult result =
         ProgressReporter.runWithProgress(
             getConsole(), "cleaning up", () -> catalog.cleanupTable(tableName, options));

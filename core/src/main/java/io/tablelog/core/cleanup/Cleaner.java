@@ -62,22 +62,24 @@ public final class Cleaner {
                     : new Cleaner(context, state.getHeader().getRetention()).cleanTable(state));
   }
 
-  private CompletableFuture<CleanupResult> cleanTable(TableState state) {
-    // Rejects a retention that is too short before any lease is marked.
-    var unused = context.options().resolveRetention(state.getHeader().getDefinition());
-    StoreClock clock = new StoreClock(context, state.getSequence());
+  /** Rejects a retention that is too short before any lease is marked. */
+private CompletableFuture<CleanupResult> cleanTable(TableState state) {
+return RetentionPolicy.loadPolicy(context, state).thenCompose(policy -> cleanTable(state, policy));
+}
+
+private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionPolicy policy) {
     CompletableFuture<List<Lease>> expiry =
-        new LeaseExpiry(context, clock).expireLeases(state.getLeases().values());
+        new LeaseExpiry(context, policy.clock()).expireLeases(state.getLeases().values());
     CompletableFuture<Retention> retention;
     if (context.options().dryRun()) {
       retention =
           expiry
-              .thenCompose(expired -> advanceRetention(state, clock, expired))
+              .thenCompose(expired -> advanceRetention(state, policy, expired))
               .thenCompose(snapshot -> deleteGarbage(snapshot, expiry));
     } else {
       // The garbage that is ready does not wait for the lease grace.
       retention =
-          advanceRetention(state, clock, List.of())
+          advanceRetention(state, policy, List.of())
               .thenCompose(snapshot -> deleteGarbage(snapshot, expiry))
               .thenCombine(expiry, (first, expired) -> first)
               .thenCompose(
@@ -96,18 +98,17 @@ public final class Cleaner {
         .confirmHead()
         .thenCompose(
             state ->
-                advanceRetention(state, new StoreClock(context, state.getSequence()), List.of()));
+                RetentionPolicy.loadPolicy(context, state).thenCompose(policy -> advanceRetention(state, policy, List.of())));
   }
 
   private CompletableFuture<CleanupSnapshot> advanceRetention(
-      TableState state, StoreClock clock, List<Lease> assumedClosedLeases) {
-    Duration period = context.options().resolveRetention(state.getHeader().getDefinition());
+      TableState state, RetentionPolicy policy, List<Lease> assumedClosedLeases) {
     List<Lease> openLeases =
         state.getLeases().values().stream()
             .filter(lease -> !assumedClosedLeases.contains(lease))
             .toList();
     Retention current = state.getHeader().getRetention();
-    return new RetentionPolicy(engine.getLog(), clock, period)
+    return policy
         .findRetention(state, openLeases)
         .thenCompose(
             decision ->

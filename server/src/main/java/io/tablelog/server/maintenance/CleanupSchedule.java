@@ -1,5 +1,7 @@
 package io.tablelog.server.maintenance;
 
+import java.util.Optional;
+import io.tablelog.core.cleanup.StoredRetention;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -10,15 +12,15 @@ import java.time.Duration;
  *
  * @param interval between the starts of passes over an active table
  * @param retention how long a superseded version stays readable, in tables without the {@code
- *     retention} property
+ * retention} property; when empty, each table's {@link StoredRetention}
  */
-public record CleanupSchedule(Duration interval, Duration retention) {
+public record CleanupSchedule(Duration interval, Optional<Duration> retention) {
   public static final CleanupSchedule DEFAULT =
-      new CleanupSchedule(Duration.ofMinutes(5), CleanupOptions.DEFAULT_RETENTION);
+      new CleanupSchedule(Duration.ofMinutes(5), Optional.empty());
 
   public CleanupSchedule {
     checkArgument(
         interval.toMillis() > 0, "The cleanup interval %s must be at least 1 ms", interval);
-    checkArgument(!retention.isNegative(), "The retention %s must not be negative", retention);
+    retention.ifPresent(period -> checkArgument(!period.isNegative(), "The retention %s must not be negative", period));
   }
 }

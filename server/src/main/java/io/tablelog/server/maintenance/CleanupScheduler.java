@@ -62,7 +62,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final String address;
   private final List<String> members;
   private final Duration interval;
-  private final Duration defaultRetention;
+  private final CleanupOptions options;
   private final ServerMetrics metrics;
   private final Map<String, TrackedTable> tables = new HashMap<>();
   private final PeriodicTask task;
@@ -82,7 +82,7 @@ public final class CleanupScheduler implements AutoCloseable {
     this.address = address;
     this.members = members;
     this.interval = schedule.interval();
-    this.defaultRetention = schedule.retention();
+    this.options = schedule.retention().map(CleanupOptions.DEFAULT::withDefaultRetention).orElse(CleanupOptions.DEFAULT);
     this.metrics = metrics;
     this.listedHour = getEpochHour();
     this.task =
@@ -90,6 +90,7 @@ public final class CleanupScheduler implements AutoCloseable {
             scheduler,
             Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL),
             this::startDuePasses);
+schedule.retention().ifPresent(period -> RetentionRecorder.startRecording(pool.getStore(), period));
   }
 
   /** Returns, by table, the seconds by which the next successful pass is overdue. */
@@ -217,16 +218,11 @@ public final class CleanupScheduler implements AutoCloseable {
             && members.contains(writer)
             && scheduler.getWallTime().toEpochMilli() - state.position().timestampMs()
                 < ACTIVE_COMMITTER_PERIOD.toMillis();
-    CleanupOptions options =
-        CleanupOptions.DEFAULT
-            .withRetention(
-                TableProperties.findRetention(state.getHeader().getDefinition())
-                    .orElse(defaultRetention))
-            .withFullSweep(fullSweep);
+    
     // A directory need not be a table, and an active committer cleans its table itself.
     return state.getSequence() == 0 || hasOtherCommitter
         ? completedFuture(0L)
-        : Cleaner.runPass(engine, pool, engine.getName(), scheduler, options)
+        : Cleaner.runPass(engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
             .thenApply(CleanupResult::countDeletedObjects);
   }
 

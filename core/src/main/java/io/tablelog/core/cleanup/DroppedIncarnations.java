@@ -1,0 +1,31 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+
+/** Finds the last state of dropped incarnations, whose retention property still applies. */
+record DroppedIncarnations(TableEngine engine) {
+  /**
+   * Returns the last header of the incarnation that was most recently dropped at {@code header}, or
+   * empty if there is none or its versions have expired.
+   */
+  CompletableFuture<Optional<TableHeader>> findLastHeader(TableHeader header) {
+    // A drop is followed only by a create.
+    long dropVersion = header.hasDefinition() ? header.getIncarnation() - 1 : header.getVersion();
+    if (dropVersion <= 0) {
+      return completedFuture(Optional.empty());
+    }
+    return Futures.recoverFailure(
+        engine.runAtVersion(dropVersion - 1, last -> completedFuture(Optional.of(last.header()))),
+        ServiceException.class,
+        failure ->
+            failure.getCode() == ServiceException.Code.VERSION_UNAVAILABLE
+                ? completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+}

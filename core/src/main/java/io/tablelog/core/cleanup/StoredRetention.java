@@ -1,0 +1,62 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import com.google.common.primitives.Longs;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+
+/**
+ * The longest retention that anybody has chosen for a table. A pass without a retention of its own
+ * uses it, so a default never shortens a choice. Each increase is a new numbered object, created if
+ * absent, so concurrent increases lose nothing, and tables of every format version can have them.
+ *
+ * @param objectCount how often the period has been increased
+ */
+public record StoredRetention(int objectCount, Duration period) {
+  private static final StoredRetention INITIAL =
+      new StoredRetention(0, CleanupOptions.DEFAULT_RETENTION);
+
+  /** Reads the retention of the table whose root is {@code store}. */
+  public static CompletableFuture<StoredRetention> readRetention(ObjectStore store) {
+    return INITIAL.readSuccessors(store);
+  }
+
+  /** Stores {@code chosenPeriod} unless the stored period is at least as long. */
+  public CompletableFuture<StoredRetention> raisePeriod(ObjectStore store, Duration chosenPeriod) {
+long chosenMs = TimeUnit.MILLISECONDS.convert(chosenPeriod);
+    if (chosenMs <= period.toMillis()) {
+      return completedFuture(this);
+    }
+    return store
+        .createIfAbsent(getSuccessorKey(), Long.toString(chosenMs).getBytes(US_ASCII))
+        .thenCompose(result -> readSuccessors(store))
+        .thenCompose(stored -> stored.raisePeriod(store, chosenPeriod));
+  }
+
+  private CompletableFuture<StoredRetention> readSuccessors(ObjectStore store) {
+    return store
+        .getObject(getSuccessorKey())
+        .thenCompose(
+            object ->
+                object.isEmpty()
+                    ? completedFuture(this)
+                    : parseSuccessor(object.get().bytes()).readSuccessors(store));
+  }
+
+  private StoredRetention parseSuccessor(byte[] bytes) {
+    Long periodMs = Longs.tryParse(new String(bytes, US_ASCII));
+    if (periodMs == null || periodMs <= period.toMillis()) {
+      throw new IllegalStateException(
+          "Object %s is damaged: it must hold a number of milliseconds above %d"
+              .formatted(getSuccessorKey(), period.toMillis()));
+    }
+    return new StoredRetention(objectCount + 1, Duration.ofMillis(periodMs));
+  }
+
+  private String getSuccessorKey() {
+    return "retention_" + (objectCount + 1);
+  }
+}

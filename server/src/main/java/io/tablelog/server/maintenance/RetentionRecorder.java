@@ -1,0 +1,54 @@
+package io.tablelog.server.maintenance;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.StoredRetention;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a starting server's retention in every table. Each pass stores it too, but an idle table
+ * waits a day for one, and meanwhile a cleanup with the default would delete its history.
+ */
+final class RetentionRecorder {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionRecorder.class);
+  private static final int CONCURRENCY = 8;
+
+  private RetentionRecorder() {}
+
+  static void startRecording(ObjectStore warehouse, Duration period) {
+    if (period.compareTo(CleanupOptions.DEFAULT_RETENTION) <= 0) {
+      return;
+    }
+    Futures.observeOutcome(
+        warehouse
+            .listDirectories("")
+            .thenCompose(
+                names ->
+                    Futures.mapConcurrently(
+                        names.stream().filter(TableNames::isValid).toList(),
+                        CONCURRENCY,
+                        name -> recordInTable(new PrefixedObjectStore(warehouse, name), period))),
+        unused -> LOG.info("Stored retention={} in all tables", period),
+        failure -> LOG.warn("Cannot store retention={} in all tables", period, failure));
+  }
+
+  private static CompletableFuture<Void> recordInTable(ObjectStore directory, Duration period) {
+    return directory
+        .headObject(LogFile.getKey(1))
+        .thenCompose(
+            firstLogObject ->
+                firstLogObject.isEmpty()
+                    ? completedFuture(null)
+                    : StoredRetention.readRetention(directory)
+                        .thenCompose(stored -> stored.raisePeriod(directory, period))
+                        .thenAccept(unused -> {}));
+  }
+}

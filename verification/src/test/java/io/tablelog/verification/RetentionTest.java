@@ -1,0 +1,96 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.SchemaChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A retention that somebody chose outlasts defaults, drops and the upgrade. */
+class RetentionTest extends ScenarioTest {
+  private static final Duration MONTH = Duration.ofDays(30);
+
+  
+
+  @Test
+  void keepsThePropertyOfADroppedTable() {
+    DataFile file = dropTableWithProperty();
+
+    assertFailure(startClient().runCleanup(NO_RETENTION), IllegalArgumentException.class);
+    assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT.withDefaultRetention(Duration.ZERO));
+    createTable();
+  }
+
+  @Test
+  void keepsThePropertyOfAnEarlierIncarnation() {
+    DataFile file = dropTableWithProperty();
+    createTable();
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    createTable();
+
+    assertDeletedAfterAMonth(file, NO_RETENTION);
+  }
+
+  @Test
+  void usesTheRetentionOfAServerAsTheDefault() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    runCleanup(CleanupOptions.DEFAULT.withDefaultRetention(MONTH));
+
+    assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT);
+  }
+
+  @Test
+  void keepsTheLongestOfConcurrentChoicesAcrossTheUpgrade() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    loop.awaitResult(
+        Futures.collectResults(
+            Stream.of(10, 30, 20)
+                .map(days -> CleanupOptions.DEFAULT.withRetention(Duration.ofDays(days)))
+                .map(options -> startClient().runCleanup(options))
+                .toList()));
+    loop.awaitResult(openTable().table.upgradeFormat());
+
+    assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT);
+  }
+
+  @Test
+  void letsAnExplicitRetentionOverrideTheStoredOne() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    runCleanup(CleanupOptions.DEFAULT.withRetention(MONTH));
+
+    runCleanup(NO_RETENTION);
+    assertThat(hasObject(file)).isFalse();
+  }
+
+  @Test
+  void storesNothingInADryRun() {
+    List<String> keys = storage.listKeys(StoredTable.PREFIX);
+    runCleanup(CleanupOptions.DEFAULT.withRetention(MONTH).withDryRun(true));
+    assertThat(storage.listKeys(StoredTable.PREFIX)).isEqualTo(keys);
+  }
+
+  private DataFile dropTableWithProperty() {
+    DataFile file = appendAndClose("a");
+    loop.awaitResult(
+        openTable().table.alterTable(List.of(SchemaChange.setProperty("retention", "30d"))));
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    return file;
+  }
+
+  private void assertDeletedAfterAMonth(DataFile file, CleanupOptions options) {
+    loop.advanceTime(MONTH.minusDays(1));
+    runCleanup(options);
+    assertThat(hasObject(file)).isTrue();
+
+    loop.advanceTime(Duration.ofDays(2));
+    runCleanup(options);
+    assertThat(hasObject(file)).isFalse();
+  }
+}
