@@ -15,7 +15,15 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableCreation;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.Capabilities;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseHolders;
@@ -137,6 +145,28 @@ class SecurityTest extends ServerFixture {
     Table table = openAs("new").loadTable(TABLE);
     table.releaseLease(leaseId);
     assertThat(table.getLeases()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void commitsADurableLeaseOfDirectModeAfterItsTokenIsReplaced(int formatVersion) throws Exception {
+    createTable("durable", formatVersion);
+    Table direct =
+        closeLater(Catalog.builder().setObjectStore(store).setToken("stream-secret").build())
+            .loadTable("durable");
+    DurableLease lease = direct.openLease(Duration.ofHours(1));
+    long transactionLeaseId = closeLater(direct.beginTransaction()).getFileAllocator().getLeaseId();
+    List<DataFile> files = List.of(describeFile(lease.createFileAllocator().allocatePath()));
+
+    writeTokens(formatGrant("new", "durable", "write").replace("\"new\"", "\"stream\""));
+    waitUntil(() -> fetchAs("/metrics", "Bearer new-secret").statusCode() == 200);
+
+    Table table = openAs("new").loadTable("durable");
+    assertThat(table.getSnapshot().getFormatVersion()).isEqualTo(formatVersion);
+    assertThat(table.commitFiles(files, BatchId.of("stream", 1)).version()).isEqualTo(2);
+    table.releaseLease(lease.getId());
+    assertThatThrownBy(() -> table.releaseLease(transactionLeaseId))
+        .isInstanceOf(PermissionDeniedException.class);
   }
 
   @Test
@@ -309,6 +339,24 @@ class SecurityTest extends ServerFixture {
   private Path writeTokens(String... grants) throws IOException {
     return Files.writeString(
         directory.resolve("tokens.json"), "[" + String.join(",", grants) + "]");
+  }
+
+  private void createTable(String name, int formatVersion) {
+    Entry.Builder create =
+        Entry.newBuilder()
+            .setBatch(BatchKey.newBuilder().setWriterId("creator"))
+            .setCreate(DEFINITION.toProto());
+    EnginePool engines =
+        new EnginePool(store, SystemScheduler.getInstance(), EngineSettings.createDefault());
+    engines
+        .submitCommit(
+            CommitRequest.newBuilder()
+                .setTable(name)
+                .setRecord(LogRecord.newBuilder().setEntry(create))
+                .setCapabilities(Capabilities.newBuilder().setFormatVersion(formatVersion))
+                .build())
+        .join();
+    engines.shutDown().join();
   }
 
   private static String formatGrant(String principal, String table, String right) {

@@ -56,7 +56,8 @@ class TableServerTest extends ServerFixture {
         startServer(
             configureServer()
                 .setCleanup(
-                    Optional.of(new CleanupSchedule(Duration.ofMillis(100), Optional.of(Duration.ZERO)))));
+                    Optional.of(
+                        new CleanupSchedule(Duration.ofMillis(100), Optional.of(Duration.ZERO)))));
     Table table = openClient(server).createTable(TABLE, DEFINITION);
     DataFile removed;
     try (Transaction insert = table.beginTransaction()) {
@@ -80,7 +81,8 @@ class TableServerTest extends ServerFixture {
         startServer(
             configureServer()
                 .setCleanup(
-                    Optional.of(new CleanupSchedule(Duration.ofMillis(100), Optional.of(Duration.ZERO)))));
+                    Optional.of(
+                        new CleanupSchedule(Duration.ofMillis(100), Optional.of(Duration.ZERO)))));
     Table table =
         openClient(server).createTable(TABLE, DEFINITION.withProperties(Map.of("retention", "1h")));
     appendBatch(table, "writer", 1);

@@ -265,6 +265,7 @@ final class CheckedTable {
     Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPath));
     loop.checkInvariant(
         paths.size() == files.size()
+            && files.stream().noneMatch(DataFile::omitsStatistics)
             && expected.paths().containsAll(paths)
             && expected.paths().stream()
                 .filter(path -> !paths.contains(path))

@@ -73,7 +73,7 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
 
     CleanupOptions options =
         CleanupOptions.DEFAULT
-            .withRetention(Duration.ZERO)
+            .withDefaultRetention(Duration.ZERO)
             .withFullSweep(simulation.settings.mayNeedFullSweep());
     Cluster.Client cleaner = cluster.startClient("final-cleaner", false);
     // A lease that a wrong clock stamped takes one pass to mark and a later one to close.

@@ -1,7 +1,7 @@
 package io.tablelog.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
@@ -9,12 +9,11 @@ import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A retention that somebody chose outlasts defaults, drops and the upgrade. */
 class RetentionTest extends ScenarioTest {
   private static final Duration MONTH = Duration.ofDays(30);
-
-  
 
   @Test
   void keepsThePropertyOfADroppedTable() {

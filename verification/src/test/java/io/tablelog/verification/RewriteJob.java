@@ -167,7 +167,10 @@ final class RewriteJob {
     }
     List<Row> result = plan.transaction().apply(touchedRows);
     inputs = plan.rewritesMatches() ? touchedFiles : List.of();
-    transaction.removeFiles(inputs);
+    boolean omitsStatistics =
+        transaction.getSnapshot().getFormatVersion() >= 2 && cluster.loop.drawChance(0.5);
+    transaction.removeFiles(
+        inputs.stream().map(file -> file.retainStatistics(fieldId -> !omitsStatistics)).toList());
     return table
         .writeFiles(
             transaction.getFileAllocator(),

@@ -48,11 +48,11 @@ abstract class ScenarioTest {
   }
 
   /** Starts the client that creates the table, and so chooses its format version. */
-Cluster.Client startCreator() {
-return startClient();
-}
+  Cluster.Client startCreator() {
+    return startClient();
+  }
 
-Cluster.Client startClient() {
+  Cluster.Client startClient() {
     return cluster.startClient("client", true);
   }
 

@@ -103,7 +103,7 @@ final class Simulation {
 
   private void createOldTable() {
     Cluster.Client creator = cluster.startOldClient("creator", false);
-    loop.awaitResult(creator.catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+    loop.awaitResult(creator.catalog().createTable(Cluster.TABLE, settings.createDefinition()));
     creator.node().crashNode();
   }
 
@@ -142,10 +142,7 @@ final class Simulation {
   }
 
   private CompletableFuture<Void> runCleanup(Cluster.Client client) {
-    CleanupOptions options =
-        CleanupOptions.DEFAULT
-            .withRetention(settings.retention())
-            .withFullSweep(loop.drawChance(0.1));
+    CleanupOptions options = settings.createCleanupOptions().withFullSweep(loop.drawChance(0.1));
     if (loop.drawChance(0.4)) {
       return CompletableFuture.completedFuture(null);
     }

@@ -1,5 +1,9 @@
 package io.tablelog.verification;
 
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +18,7 @@ import java.util.List;
  * @param directRatio the share of processes that do not use the servers
  * @param oldClientRatio the share of workers of format version 1; if positive, one creates the
  *     table
+ * @param storesRetention whether only the table's property has the retention, and no cleaner
  * @param requestFaultRatio the share of storage and server requests that get a fault
  * @param stepFaultRatio the chance that a process pauses or crashes before any one task
  */
@@ -26,6 +31,7 @@ record SimulationSettings(
     double directRatio,
     double oldClientRatio,
     Duration retention,
+    boolean storesRetention,
     List<Operations.Kind> operations,
     List<FaultInjector.Kind> faults,
     double requestFaultRatio,
@@ -50,12 +56,26 @@ record SimulationSettings(
         loop.drawElement(List.of(0.0, 0.0, 0.3)),
         loop.drawElement(List.of(0.0, 0.3)),
         tick.multipliedBy(loop.drawElement(List.of(0L, 1L, 4L))),
+        !operations.contains(Operations.Kind.REPLACE) && loop.drawChance(0.5),
         operations,
         List.of(FaultInjector.Kind.values()).stream()
             .filter(kind -> hasFaults && loop.drawChance(0.5))
             .toList(),
         hasFaults ? loop.drawElement(List.of(0.0, 0.003, 0.02, 0.1)) : 0,
         hasFaults ? loop.drawElement(List.of(0.0, 0.0003, 0.002)) : 0);
+  }
+
+  TableDefinition createDefinition() {
+    return storesRetention
+        ? Row.DEFINITION.applyChanges(
+            SchemaChange.setProperty(TableProperties.RETENTION, retention.toMillis() + "ms"))
+        : Row.DEFINITION;
+  }
+
+  CleanupOptions createCleanupOptions() {
+    return storesRetention
+        ? CleanupOptions.DEFAULT.withDefaultRetention(Duration.ZERO)
+        : CleanupOptions.DEFAULT.withRetention(retention);
   }
 
   /** Returns whether a holder can be stopped or cut off while a cleaner works. */

@@ -1,6 +1,5 @@
 package io.tablelog.verification;
 
-
 /** Runs the scenarios on a table of format version 1. */
 class Version1RetentionTest extends RetentionTest {
   @Override

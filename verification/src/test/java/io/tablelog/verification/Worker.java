@@ -87,7 +87,7 @@ final class Worker {
         missing ->
             client
                 .catalog()
-                .createTable(Cluster.TABLE, Row.DEFINITION)
+                .createTable(Cluster.TABLE, simulation.settings.createDefinition())
                 .thenCompose(created -> CheckedTable.loadTable(simulation.cluster, client)));
   }
 

@@ -63,11 +63,12 @@ public final class Cleaner {
   }
 
   /** Rejects a retention that is too short before any lease is marked. */
-private CompletableFuture<CleanupResult> cleanTable(TableState state) {
-return RetentionPolicy.loadPolicy(context, state).thenCompose(policy -> cleanTable(state, policy));
-}
+  private CompletableFuture<CleanupResult> cleanTable(TableState state) {
+    return RetentionPolicy.loadPolicy(context, state)
+        .thenCompose(policy -> cleanTable(state, policy));
+  }
 
-private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionPolicy policy) {
+  private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionPolicy policy) {
     CompletableFuture<List<Lease>> expiry =
         new LeaseExpiry(context, policy.clock()).expireLeases(state.getLeases().values());
     CompletableFuture<Retention> retention;
@@ -98,7 +99,8 @@ private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionP
         .confirmHead()
         .thenCompose(
             state ->
-                RetentionPolicy.loadPolicy(context, state).thenCompose(policy -> advanceRetention(state, policy, List.of())));
+                RetentionPolicy.loadPolicy(context, state)
+                    .thenCompose(policy -> advanceRetention(state, policy, List.of())));
   }
 
   private CompletableFuture<CleanupSnapshot> advanceRetention(

@@ -1,12 +1,12 @@
 package io.tablelog.core.cleanup;
 
-import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.schema.TableProperties;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The settings of one cleanup pass.
@@ -20,14 +20,18 @@ import java.util.Optional;
  * @param leaseGrace the time between marking and closing a lease, at most half of its timeout
  */
 public record CleanupOptions(
-    Optional<Duration> retention, Optional<Duration> defaultRetention, boolean dryRun, boolean fullSweep, Duration leaseGrace) {
+    Optional<Duration> retention,
+    Optional<Duration> defaultRetention,
+    boolean dryRun,
+    boolean fullSweep,
+    Duration leaseGrace) {
   public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   public static final CleanupOptions DEFAULT =
       new CleanupOptions(Optional.empty(), Optional.empty(), false, false, Duration.ofSeconds(20));
 
   public CleanupOptions {
-    Stream.concat(retention.stream(), defaultRetention.stream()).forEach(
-        period -> checkArgument(!period.isNegative(), "retention=%s is negative", period));
+    Stream.concat(retention.stream(), defaultRetention.stream())
+        .forEach(period -> checkArgument(!period.isNegative(), "retention=%s is negative", period));
     checkArgument(
         leaseGrace.compareTo(Duration.ZERO) > 0, "leaseGrace=%s is not positive", leaseGrace);
   }
@@ -37,10 +41,10 @@ public record CleanupOptions(
   }
 
   public CleanupOptions withDefaultRetention(Duration value) {
-return new CleanupOptions(retention, Optional.of(value), dryRun, fullSweep, leaseGrace);
-}
+    return new CleanupOptions(retention, Optional.of(value), dryRun, fullSweep, leaseGrace);
+  }
 
-public CleanupOptions withDryRun(boolean value) {
+  public CleanupOptions withDryRun(boolean value) {
     return new CleanupOptions(retention, defaultRetention, value, fullSweep, leaseGrace);
   }
 

@@ -1,12 +1,13 @@
 package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
+
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Finds the last state of dropped incarnations, whose retention property still applies. */
 record DroppedIncarnations(TableEngine engine) {

@@ -1,14 +1,14 @@
 package io.tablelog.core.cleanup;
 
-import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.format.TableHeader;
-import io.tablelog.core.schema.TableProperties;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
@@ -16,22 +16,38 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds the oldest version that the retention period or a lease's pin still protects. */
-record RetentionPolicy(LogReader log, DroppedIncarnations dropped, StoreClock clock, Duration period) {
-/**
- * Returns the policy of a pass over {@code state}, and stores a retention that the pass chooses.
- * Fails with {@link IllegalArgumentException} if that is shorter than the table's property.
- */
-static CompletableFuture<RetentionPolicy> loadPolicy(CleanupContext context, TableState state) {
-TableEngine engine = context.engine();
-CleanupOptions options = context.options();
-DroppedIncarnations dropped = new DroppedIncarnations(engine);
-TableHeader head = state.getHeader();
-CompletableFuture<TableHeader> lastDefined = head.hasDefinition() ? completedFuture(head) : dropped.findLastHeader(head).thenApply(last -> last.orElse(head));
-Duration chosenPeriod = options.retention().or(options::defaultRetention).filter(unused -> !options.dryRun()).orElse(Duration.ZERO);
-return StoredRetention.readRetention(engine.getStore())
-.thenCompose(stored -> stored.raisePeriod(engine.getStore(), chosenPeriod))
-.thenCombine(lastDefined, (stored, header) -> new RetentionPolicy(engine.getLog(), dropped, new StoreClock(context, state.getSequence()), options.resolveRetention(header.getDefinition(), stored.period())));
-}
+record RetentionPolicy(
+    LogReader log, DroppedIncarnations dropped, StoreClock clock, Duration period) {
+  /**
+   * Returns the policy of a pass over {@code state}, and stores a retention that the pass chooses.
+   * Fails with {@link IllegalArgumentException} if that is shorter than the table's property.
+   */
+  static CompletableFuture<RetentionPolicy> loadPolicy(CleanupContext context, TableState state) {
+    TableEngine engine = context.engine();
+    CleanupOptions options = context.options();
+    DroppedIncarnations dropped = new DroppedIncarnations(engine);
+    TableHeader head = state.getHeader();
+    CompletableFuture<TableHeader> lastDefined =
+        head.hasDefinition()
+            ? completedFuture(head)
+            : dropped.findLastHeader(head).thenApply(last -> last.orElse(head));
+    Duration chosenPeriod =
+        options
+            .retention()
+            .or(options::defaultRetention)
+            .filter(unused -> !options.dryRun())
+            .orElse(Duration.ZERO);
+    return StoredRetention.readRetention(engine.getStore())
+        .thenCompose(stored -> stored.raisePeriod(engine.getStore(), chosenPeriod))
+        .thenCombine(
+            lastDefined,
+            (stored, header) ->
+                new RetentionPolicy(
+                    engine.getLog(),
+                    dropped,
+                    new StoreClock(context, state.getSequence()),
+                    options.resolveRetention(header.getDefinition(), stored.period())));
+  }
 
   /** Returns a decision that advances the retention of {@code state}, if one is due. */
   CompletableFuture<Optional<Retention>> findRetention(
@@ -45,7 +61,9 @@ return StoredRetention.readRetention(engine.getStore())
     if (maximumVersion < nextVersion) {
       return completedFuture(Optional.empty());
     }
-    return findNewestOldVersion(state, nextVersion, period).thenCompose(oldVersion -> protectDroppedVersions(state, nextVersion, state.getHeader(), oldVersion))
+    return findNewestOldVersion(state, nextVersion, period)
+        .thenCompose(
+            oldVersion -> protectDroppedVersions(state, nextVersion, state.getHeader(), oldVersion))
         .thenCompose(
             oldVersion ->
                 oldVersion < nextVersion
@@ -53,24 +71,44 @@ return StoredRetention.readRetention(engine.getStore())
                     : locateVersion(state, Math.min(oldVersion, maximumVersion)));
   }
 
-  /** Lowers {@code version} to what the incarnations that were dropped up to {@code header} allow. */
-private CompletableFuture<Long> protectDroppedVersions(TableState state, long nextVersion, TableHeader header, long version) {
-if (version < nextVersion) {
-return completedFuture(version);
-}
-return dropped.findLastHeader(header).thenComposeAsync(last -> last.isEmpty() ? completedFuture(version)
-: findIncarnationLimit(state, nextVersion, last.get()).thenCompose(limit -> protectDroppedVersions(state, nextVersion, last.get(), Math.min(version, limit))), dropped.engine().getParts().getScheduler());
-}
+  /**
+   * Lowers {@code version} to what the incarnations that were dropped up to {@code header} allow.
+   */
+  private CompletableFuture<Long> protectDroppedVersions(
+      TableState state, long nextVersion, TableHeader header, long version) {
+    if (version < nextVersion) {
+      return completedFuture(version);
+    }
+    return dropped
+        .findLastHeader(header)
+        .thenComposeAsync(
+            last ->
+                last.isEmpty()
+                    ? completedFuture(version)
+                    : findIncarnationLimit(state, nextVersion, last.get())
+                        .thenCompose(
+                            limit ->
+                                protectDroppedVersions(
+                                    state, nextVersion, last.get(), Math.min(version, limit))),
+            dropped.engine().getParts().getScheduler());
+  }
 
-/** Returns the oldest version that the property of a dropped incarnation still protects. */
-private CompletableFuture<Long> findIncarnationLimit(TableState state, long nextVersion, TableHeader last) {
-Duration ownPeriod = TableProperties.findRetention(last.getDefinition()).orElse(Duration.ZERO);
-return findNewestOldVersion(state, nextVersion, ownPeriod).thenApply(oldVersion -> oldVersion > last.getVersion() ? Long.MAX_VALUE : Math.max(oldVersion, last.getIncarnation()));
-}
+  /** Returns the oldest version that the property of a dropped incarnation still protects. */
+  private CompletableFuture<Long> findIncarnationLimit(
+      TableState state, long nextVersion, TableHeader last) {
+    Duration ownPeriod = TableProperties.findRetention(last.getDefinition()).orElse(Duration.ZERO);
+    return findNewestOldVersion(state, nextVersion, ownPeriod)
+        .thenApply(
+            oldVersion ->
+                oldVersion > last.getVersion()
+                    ? Long.MAX_VALUE
+                    : Math.max(oldVersion, last.getIncarnation()));
+  }
 
-/** Returns the newest version committed at least {@code age} ago, or 0 if below nextVersion. */
-  private CompletableFuture<Long> findNewestOldVersion(TableState state, long nextVersion, Duration age) {
-if (age.isZero()) {
+  /** Returns the newest version committed at least {@code age} ago, or 0 if below nextVersion. */
+  private CompletableFuture<Long> findNewestOldVersion(
+      TableState state, long nextVersion, Duration age) {
+    if (age.isZero()) {
       return completedFuture(state.getVersion());
     }
     return LogSearch.findVersion(log, state.getSequence(), nextVersion)

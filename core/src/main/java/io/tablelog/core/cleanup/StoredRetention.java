@@ -1,12 +1,13 @@
 package io.tablelog.core.cleanup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.primitives.Longs;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The longest retention that anybody has chosen for a table. A pass without a retention of its own
@@ -26,7 +27,7 @@ public record StoredRetention(int objectCount, Duration period) {
 
   /** Stores {@code chosenPeriod} unless the stored period is at least as long. */
   public CompletableFuture<StoredRetention> raisePeriod(ObjectStore store, Duration chosenPeriod) {
-long chosenMs = TimeUnit.MILLISECONDS.convert(chosenPeriod);
+    long chosenMs = TimeUnit.MILLISECONDS.convert(chosenPeriod);
     if (chosenMs <= period.toMillis()) {
       return completedFuture(this);
     }

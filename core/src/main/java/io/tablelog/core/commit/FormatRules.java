@@ -61,11 +61,12 @@ public final class FormatRules {
   }
 
   /** Throws unless this process, the client and the table's format all allow {@code request}. */
-  static void checkCommit(CommitRequest request, TableHeaderOrBuilder header) {
+  static void checkCommit(CommitRequest request, LoadedCommit commit, TableHeaderOrBuilder header) {
     TableFormat format = header.getFormat();
     TableFormats.requireWritable(format);
     checkClient(request, format);
-    if (needsVersion2(request) && !startsWithUpgrade(request, header)) {
+    if ((needsVersion2(request) || commit.omitsStatistics())
+        && !startsWithUpgrade(request, header)) {
       TableFormats.requireVersion2(format, request.getTable(), "This commit");
     }
   }

@@ -3,7 +3,9 @@ package io.tablelog.core.commit;
 import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileAttributes;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.ConsumedUpload;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param record the request's record, with the uploads that it consumes
  * @param partitionFieldIds the partition fields of the added files, or null if there are none
+ * @param omitsStatistics whether a removed file does, which needs format version 2
  * @param damage why a staged part could not be read. Cleanup deletes those of a closed lease.
  */
 record LoadedCommit(
@@ -33,6 +36,7 @@ record LoadedCommit(
     ChangedFiles files,
     ReadSet readSet,
     @Nullable List<Integer> partitionFieldIds,
+    boolean omitsStatistics,
     @Nullable DamagedPartException damage) {
 
   static CompletableFuture<LoadedCommit> loadCommit(CommitRequest request, PartStore parts) {
@@ -43,6 +47,7 @@ record LoadedCommit(
               ChangedFiles.NONE,
               new ReadSet(request, ChangedFiles.NONE),
               null,
+              /* omitsStatistics= */ false,
               null));
     }
     DataChange change = request.getRecord().getEntry().getData();
@@ -67,6 +72,7 @@ record LoadedCommit(
 
   private static LoadedCommit createCommit(
       CommitRequest request, ChangedFiles files, @Nullable DamagedPartException damage) {
+    files.getAdded().forEach(LoadedCommit::checkAddition);
     LogRecord.Builder record = request.getRecord().toBuilder();
     DataChange change = record.getEntry().getData();
     record
@@ -75,7 +81,23 @@ record LoadedCommit(
         .clearUploads()
         .addAllUploads(listUploads(change, files));
     return new LoadedCommit(
-        record.build(), files, new ReadSet(request, files), findPartitionFieldIds(files), damage);
+        record.build(),
+        files,
+        new ReadSet(request, files),
+        findPartitionFieldIds(files),
+        Iterables.any(files.getRemoved(), DataFile::omitsStatistics),
+        damage);
+  }
+
+  private static void checkAddition(DataFile file) {
+    requireCondition(
+        !file.omitsStatistics(),
+        "%s cannot be added, because its description omits statistics",
+        file);
+    requireCondition(
+        file.getAttributes().equals(FileAttributes.NONE),
+        "%s cannot be added, because this release commits no file attributes",
+        file);
   }
 
   private static List<ConsumedUpload> listUploads(DataChange change, ChangedFiles files) {

@@ -133,7 +133,7 @@ final class Round {
 
   private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
     try {
-      FormatRules.checkCommit(pending.request, transition.getHeader());
+      FormatRules.checkCommit(pending.request, commit, transition.getHeader());
       LeaseAccess.checkAccess(pending.request, commit.record(), transition);
       Refusal refusal =
           RecordRules.checkRequest(pending.request, commit, transition, state.getSequence());

@@ -2,6 +2,8 @@ package io.tablelog.core.file;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.ByteBuffer;
+
 /** A position in an encoding. Reading past {@code end} throws {@link IllegalArgumentException}. */
 final class ByteReader {
   final byte[] bytes;
@@ -39,6 +41,19 @@ final class ByteReader {
       }
     }
     throw new IllegalArgumentException("File encoding has a varint above 63 bits");
+  }
+
+  void skipVarints(int count) {
+    for (int index = 0; index < count; index++) {
+      readVarint();
+    }
+  }
+
+  /** Reads 8 big-endian bytes. */
+  long readFixedLong() {
+    checkArgument(Long.BYTES <= end - position, "File encoding is truncated");
+    position += Long.BYTES;
+    return ByteBuffer.wrap(bytes).getLong(position - Long.BYTES);
   }
 
   int readInt() {

@@ -3,6 +3,7 @@ package io.tablelog.core.file;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.schema.Value;
 import java.io.Serializable;
@@ -10,11 +11,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable description of one Parquet file: a view of its canonical encoding. Files are equal
- * when their encodings are, and are ordered by partition first.
+ * The immutable description of one Parquet file: a view of its canonical encoding. The encoding
+ * starts with the file's <em>identity</em>, which is everything but its statistics. Files are equal
+ * when their identities are, and are ordered by partition first.
  *
  * <p>A file taken from a {@link FileList} keeps that list's memory reachable.
  */
@@ -25,9 +28,15 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   private static final long serialVersionUID = 1L;
   private static final int HAS_FIELD_IDS = 1;
 
+  /** Follows the identity if statistics are omitted. No column's statistics start like this. */
+  private static final byte[] OMISSION_MARKER = {0, 0x40};
+
   final byte[] bytes;
   final int offset;
   final int end;
+
+  /** Where the identity ends, or 0 before the first use. Any thread computes the same value. */
+  private transient int identityEnd;
 
   DataFile(byte[] bytes, int offset, int end) {
     this.bytes = bytes;
@@ -64,7 +73,8 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
             .setPartition(getPartition())
             .setByteCount(getByteCount())
             .setRowCount(getRowCount())
-            .setHasFieldIds(hasFieldIds());
+            .setHasFieldIds(hasFieldIds())
+            .setAttributes(getAttributes());
     getStatistics().forEach(builder::addStatistics);
     return builder;
   }
@@ -81,7 +91,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns the key relative to the table root, or the absolute location of an imported file. */
   public String getPath() {
-    return PathCodec.readPath(seekPath());
+    return PathCodec.PARQUET.readPath(seekPath());
   }
 
   /** Returns the upload that holds this file, or null unless its path is a data key. */
@@ -96,7 +106,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns whether the Parquet schema has field ids. Otherwise columns match by name. */
   public boolean hasFieldIds() {
-    return seekFlags().readByte() == HAS_FIELD_IDS;
+    return (seekFlags().readByte() & HAS_FIELD_IDS) != 0;
   }
 
   /** Returns the size of the Parquet file. */
@@ -106,9 +116,66 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return reader.readVarint();
   }
 
-  /** Returns the number of rows. */
+  /** Returns the number of rows in the Parquet file, deleted ones included. */
   public long getRowCount() {
     return seekRowCount().readVarint();
+  }
+
+  public FileAttributes getAttributes() {
+    ByteReader reader = seekFlags();
+    int flags = reader.readByte();
+    reader.skipVarints(2);
+    return FileAttributes.readAttributes(flags, reader);
+  }
+
+  /** Returns this file with other {@code attributes}, and so with another identity. */
+  public DataFile withAttributes(FileAttributes attributes) {
+    ByteReader reader = seekFlags();
+    ByteWriter writer = new ByteWriter(end - offset);
+    writer.writeBytes(bytes, offset, reader.position);
+    writer.writeByte((reader.readByte() & HAS_FIELD_IDS) | attributes.getFlags());
+    writer.writeVarint(reader.readVarint());
+    writer.writeVarint(reader.readVarint());
+    attributes.writeTo(writer);
+    writer.writeBytes(bytes, getIdentityEnd(), end);
+    return new DataFile(writer.toBytes(), 0, writer.length);
+  }
+
+  /**
+   * Returns an equal file, with the same hash, that has only the statistics of the fields that
+   * {@code keepsField} accepts. A table of format version 2 lets it be removed, and no table lets
+   * it be added.
+   */
+  public DataFile retainStatistics(IntPredicate keepsField) {
+    ByteWriter writer = new ByteWriter(end - offset);
+    writer.writeBytes(bytes, offset, getIdentityEnd());
+    writer.writeBytes(OMISSION_MARKER, 0, OMISSION_MARKER.length);
+    writer.writeBytes(Longs.toByteArray(computeContentHash()), 0, Long.BYTES);
+    boolean omitsAny = false;
+    for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
+      if (keepsField.test(cursor.fieldId)) {
+        cursor.copyColumn(writer);
+      } else {
+        omitsAny = true;
+      }
+    }
+    return omitsAny ? new DataFile(writer.toBytes(), 0, writer.length) : this;
+  }
+
+  /** Returns whether {@link #retainStatistics} has omitted any of the original statistics. */
+  public boolean omitsStatistics() {
+    int start = getIdentityEnd();
+    return end - start >= OMISSION_MARKER.length
+        && bytes[start] == OMISSION_MARKER[0]
+        && bytes[start + 1] == OMISSION_MARKER[1];
+  }
+
+  /** Returns whether {@code other} is equal and has the same hash, and all of these statistics. */
+  public boolean isCopyOf(DataFile other) {
+    return Arrays.equals(bytes, offset, end, other.bytes, other.offset, other.end)
+        || (equals(other)
+            && computeContentHash() == other.computeContentHash()
+            && (!omitsStatistics() || hasOnlyStatisticsOf(other)));
   }
 
   /** Returns the statistics of all columns that have any, by ascending field id. */
@@ -126,9 +193,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return fieldId >= 0 && cursor.seekField(fieldId) ? cursor.toStatistics() : null;
   }
 
-  /** Returns the 64-bit hash of the encoding. A digest is the wrapping sum of these hashes. */
+  /**
+   * Returns a 64-bit hash of the identity and the original statistics, which omitting statistics
+   * does not change. A digest is the wrapping sum of these hashes.
+   */
   public long computeHash() {
-    return hashRange(offset, end);
+    long contentHash = computeContentHash();
+    return hasAttributes() ? contentHash + getAttributes().computeHash(contentHash) : contentHash;
   }
 
   /** Returns a 64-bit hash that depends only on the path. */
@@ -151,18 +222,26 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   @Override
   public int compareTo(DataFile other) {
-    return Arrays.compareUnsigned(bytes, offset, end, other.bytes, other.offset, other.end);
+    // No identity is a prefix of another, so the length of either one bounds the comparison.
+    int knownEnd = identityEnd;
+    int length = knownEnd != 0 ? knownEnd - offset : other.getIdentityEnd() - other.offset;
+    return Arrays.compareUnsigned(
+        bytes,
+        offset,
+        Math.min(end, offset + length),
+        other.bytes,
+        other.offset,
+        Math.min(other.end, other.offset + length));
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof DataFile file
-        && Arrays.equals(bytes, offset, end, file.bytes, file.offset, file.end);
+    return other instanceof DataFile file && compareTo(file) == 0;
   }
 
   @Override
   public int hashCode() {
-    return Long.hashCode(computeHash());
+    return Long.hashCode(hashRange(offset, getIdentityEnd()));
   }
 
   @Override
@@ -178,20 +257,70 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
         end - offset,
         MAX_ENCODED_BYTE_COUNT);
     ByteReader reader = seekPath();
-    PathCodec.checkPath(reader);
+    PathCodec.PARQUET.checkPath(reader);
     int flags = reader.readByte();
-    checkArgument(flags <= HAS_FIELD_IDS, "File has unknown flags=%s", flags);
-    reader.readVarint();
-    reader.readVarint();
-    for (StatisticsCursor cursor = new StatisticsCursor(reader); cursor.readNext(); ) {
+    checkArgument(
+        flags <= (HAS_FIELD_IDS | FileAttributes.ALL_FLAGS), "File has unknown flags=%s", flags);
+    if (flags > HAS_FIELD_IDS) {
+      checkAttributes();
+    }
+    for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
       cursor.checkBounds();
     }
   }
 
   StatisticsCursor seekStatistics() {
-    ByteReader reader = seekRowCount();
-    reader.readVarint();
+    ByteReader reader = new ByteReader(bytes, getIdentityEnd(), end);
+    if (omitsStatistics()) {
+      reader.position += OMISSION_MARKER.length;
+      reader.readFixedLong();
+    }
     return new StatisticsCursor(reader);
+  }
+
+  private void checkAttributes() {
+    FileAttributes attributes = getAttributes();
+    checkArgument(
+        equals(withAttributes(attributes)),
+        "The attributes of path=%s are not in their canonical encoding",
+        getPath());
+    long deletedCount = attributes.deletionVector().map(DeletionVector::cardinality).orElse(0L);
+    checkArgument(
+        deletedCount <= getRowCount(),
+        "The deletion vector has cardinality=%s, above rowCount=%s",
+        deletedCount,
+        getRowCount());
+  }
+
+  private boolean hasAttributes() {
+    return (seekFlags().readByte() & FileAttributes.ALL_FLAGS) != 0;
+  }
+
+  private boolean hasOnlyStatisticsOf(DataFile other) {
+    return getStatistics().stream()
+        .allMatch(column -> column.equals(other.findStatistics(column.fieldId())));
+  }
+
+  /** Returns the hash of the encoding with no attributes and all original statistics. */
+  private long computeContentHash() {
+    if (omitsStatistics()) {
+      return new ByteReader(bytes, getIdentityEnd() + OMISSION_MARKER.length, end).readFixedLong();
+    }
+    DataFile content = hasAttributes() ? withAttributes(FileAttributes.NONE) : this;
+    return content.hashRange(content.offset, content.end);
+  }
+
+  private int getIdentityEnd() {
+    int knownEnd = identityEnd;
+    if (knownEnd != 0) {
+      return knownEnd;
+    }
+    ByteReader reader = seekFlags();
+    int flags = reader.readByte();
+    reader.skipVarints(2);
+    FileAttributes.skipAttributes(flags, reader);
+    identityEnd = reader.position;
+    return reader.position;
   }
 
   private ByteReader seekPath() {
@@ -230,6 +359,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     private long byteCount;
     private long rowCount;
     private boolean hasFieldIds = true;
+    private FileAttributes attributes = FileAttributes.NONE;
 
     private Builder() {}
 
@@ -257,6 +387,12 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     @CanIgnoreReturnValue
     public Builder setHasFieldIds(boolean hasFieldIds) {
       this.hasFieldIds = hasFieldIds;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setAttributes(FileAttributes attributes) {
+      this.attributes = attributes;
       return this;
     }
 
@@ -289,10 +425,11 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     public DataFile build() {
       ByteWriter writer = new ByteWriter(128);
       partition.writeTo(writer);
-      PathCodec.writePath(path, writer);
-      writer.writeByte(hasFieldIds ? HAS_FIELD_IDS : 0);
+      PathCodec.PARQUET.writePath(path, writer);
+      writer.writeByte((hasFieldIds ? HAS_FIELD_IDS : 0) | attributes.getFlags());
       writer.writeVarint(byteCount);
       writer.writeVarint(rowCount);
+      attributes.writeTo(writer);
       statistics.sort(Comparator.comparingInt(ColumnStatistics::fieldId));
       statistics.forEach(column -> StatisticsCursor.writeStatistics(column, writer));
       DataFile file = new DataFile(writer.toBytes(), 0, writer.length);

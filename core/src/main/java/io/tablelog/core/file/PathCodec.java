@@ -10,22 +10,30 @@ import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a path. A data key is reduced to its upload and its unique id. */
-final class PathCodec {
+/**
+ * Encodes a path. A data key with the expected suffix is reduced to its upload and its unique id.
+ */
+enum PathCodec {
+  PARQUET(".parquet"),
+  PUFFIN(".puffin");
+
   private static final int MAX_PATH_BYTE_COUNT = 4096;
   private static final int VERBATIM = 0;
   private static final int TEXT_ID = 1;
   private static final int HEXADECIMAL_ID = 2;
-  private static final String SUFFIX = ".parquet";
   // The limits of a key that Upload.parse accepts.
   private static final long UPLOAD_NUMBER_LIMIT = 1_000_000_000_000_000_000L;
   private static final int MAX_PACKED_ID_BYTE_COUNT = 96;
   private static final CharMatcher HEXADECIMAL_DIGIT =
       CharMatcher.inRange('0', '9').or(CharMatcher.inRange('a', 'f'));
 
-  private PathCodec() {}
+  private final String suffix;
 
-  static void writePath(String path, ByteWriter writer) {
+  PathCodec(String suffix) {
+    this.suffix = suffix;
+  }
+
+  void writePath(String path, ByteWriter writer) {
     int byteCount = Utf8.encodedLength(path);
     checkArgument(
         byteCount > 0 && byteCount <= MAX_PATH_BYTE_COUNT,
@@ -33,7 +41,7 @@ final class PathCodec {
         byteCount,
         MAX_PATH_BYTE_COUNT);
     Optional<Upload> upload =
-        path.startsWith(Upload.DATA_PREFIX) && path.endsWith(SUFFIX)
+        path.startsWith(Upload.DATA_PREFIX) && path.endsWith(suffix)
             ? Upload.parseKey(path)
             : Optional.empty();
     if (upload.isEmpty()) {
@@ -41,7 +49,7 @@ final class PathCodec {
       writer.writeString(path.getBytes(UTF_8));
       return;
     }
-    String uniqueId = path.substring(path.lastIndexOf('/') + 1, path.length() - SUFFIX.length());
+    String uniqueId = path.substring(path.lastIndexOf('/') + 1, path.length() - suffix.length());
     boolean isHexadecimal = uniqueId.length() % 2 == 0 && HEXADECIMAL_DIGIT.matchesAllOf(uniqueId);
     writer.writeByte(isHexadecimal ? HEXADECIMAL_ID : TEXT_ID);
     writer.writeVarint(upload.get().leaseId());
@@ -50,7 +58,7 @@ final class PathCodec {
         isHexadecimal ? HexFormat.of().parseHex(uniqueId) : uniqueId.getBytes(UTF_8));
   }
 
-  static String readPath(ByteReader reader) {
+  String readPath(ByteReader reader) {
     int form = reader.readByte();
     Upload upload = form == VERBATIM ? null : readUpload(reader);
     int offset = reader.skipString();
@@ -58,10 +66,10 @@ final class PathCodec {
         form == HEXADECIMAL_ID
             ? HexFormat.of().formatHex(reader.bytes, offset, reader.position)
             : new String(reader.bytes, offset, reader.position - offset, UTF_8);
-    return upload == null ? text : upload.createDataKey(text);
+    return upload == null ? text : upload.createDataKey(text, suffix);
   }
 
-  /** Returns the upload of a data key that ends in {@code .parquet}, and otherwise null. */
+  /** Returns the upload of a data key in its reduced form, and otherwise null. */
   static @Nullable Upload findUpload(ByteReader reader) {
     return reader.readByte() == VERBATIM ? null : readUpload(reader);
   }
@@ -75,7 +83,7 @@ final class PathCodec {
   }
 
   /** Skips a path, and refuses it unless {@link #writePath} produces the same bytes. */
-  static void checkPath(ByteReader reader) {
+  void checkPath(ByteReader reader) {
     int start = reader.position;
     if (reader.readByte() == HEXADECIMAL_ID && isValidPackedKey(reader)) {
       return;

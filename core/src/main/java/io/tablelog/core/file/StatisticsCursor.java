@@ -22,6 +22,7 @@ final class StatisticsCursor {
   private static final int FLAG_LIMIT = 64;
 
   private final ByteReader reader;
+  private int columnOffset;
   final byte[] bytes;
   int fieldId = -1;
   long nullCount;
@@ -64,6 +65,7 @@ final class StatisticsCursor {
     if (!reader.hasRemaining()) {
       return false;
     }
+    columnOffset = reader.position;
     int nextFieldId = reader.readInt();
     checkArgument(
         nextFieldId > fieldId, "Statistics of fieldId=%s are repeated or unordered", nextFieldId);
@@ -98,6 +100,10 @@ final class StatisticsCursor {
                 <= 0,
         "lowerBound exceeds upperBound for fieldId=%s",
         fieldId);
+  }
+
+  void copyColumn(ByteWriter writer) {
+    writer.writeBytes(bytes, columnOffset, reader.position);
   }
 
   ColumnStatistics toStatistics() {

@@ -40,7 +40,12 @@ public record Upload(long leaseId, long number) implements Serializable {
 
   /** Returns the key of a data file. {@code uniqueId} is unique to one attempt to write it. */
   public String createDataKey(String uniqueId) {
-    return DATA_PREFIX + leaseId + "/" + number + "/" + uniqueId + ".parquet";
+    return createDataKey(uniqueId, ".parquet");
+  }
+
+  /** Like {@link #createDataKey(String)}, for an object whose name ends with {@code suffix}. */
+  public String createDataKey(String uniqueId, String suffix) {
+    return DATA_PREFIX + leaseId + "/" + number + "/" + uniqueId + suffix;
   }
 
   /** Returns the key of a metadata object. {@code uniqueId} is unique within this upload. */

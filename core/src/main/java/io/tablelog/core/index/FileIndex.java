@@ -110,7 +110,7 @@ public final class FileIndex {
                 .readPage(longScanExecutor));
   }
 
-  /** Returns those of {@code files} that equal no live file, sorted and distinct. */
+  /** Returns those of {@code files} that are no copy of a live file, sorted and distinct. */
   public CompletableFuture<List<DataFile>> findMissing(List<DataFile> files) {
     if (files.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());

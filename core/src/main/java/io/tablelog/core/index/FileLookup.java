@@ -60,7 +60,10 @@ final class FileLookup {
       DataFile stored = block.get(blockIndex);
       int comparison = stored.compareTo(file);
       if (comparison == 0) {
-        netCounts.addAndGet(fileIndex, sign);
+        // A removal with other statistics or another hash would corrupt scans or the digest.
+        if (sign < 0 || file.isCopyOf(stored)) {
+          netCounts.addAndGet(fileIndex, sign);
+        }
         blockIndex++;
       } else if (comparison < 0) {
         blockIndex =

@@ -5,6 +5,7 @@ import io.tablelog.core.file.FileList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges sorted inputs and cancels each removal against an equal addition. Consecutive files of one
@@ -58,14 +59,21 @@ final class FileMerger {
   private static boolean mergeEqualFiles(
       Cursor first, PriorityQueue<Cursor> cursors, Output output) {
     DataFile file = first.head;
-    FileList slice = first.sliceFiles(1);
-    int netCount = first.isRemoval ? -1 : 1;
-    advanceCursor(first, 1, cursors);
-    while (!cursors.isEmpty() && cursors.element().head.equals(file)) {
-      Cursor cursor = cursors.remove();
-      netCount += cursor.isRemoval ? -1 : 1;
+    FileList addition = FileList.EMPTY;
+    FileList removal = FileList.EMPTY;
+    int netCount = 0;
+    for (Cursor cursor = first; cursor != null; cursor = pollIfEqual(cursors, file)) {
+      if (cursor.isRemoval) {
+        removal = cursor.sliceFiles(1);
+        netCount--;
+      } else {
+        addition = cursor.sliceFiles(1);
+        netCount++;
+      }
       advanceCursor(cursor, 1, cursors);
     }
+    // A removal may omit statistics, so it must not stand in for an addition.
+    FileList slice = netCount < 0 ? removal : addition;
     // A merge of only some changes can add, or remove, a restored file several times.
     for (int copy = 0; copy < Math.abs(netCount); copy++) {
       if (!output.acceptFiles(slice, netCount < 0)) {
@@ -73,6 +81,10 @@ final class FileMerger {
       }
     }
     return true;
+  }
+
+  private static @Nullable Cursor pollIfEqual(PriorityQueue<Cursor> cursors, DataFile file) {
+    return !cursors.isEmpty() && cursors.element().head.equals(file) ? cursors.remove() : null;
   }
 
   private static void advanceCursor(Cursor cursor, int count, PriorityQueue<Cursor> cursors) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the files of a source that a predicate may match. Every strategy ends in {@link
- * BoundPredicate#mayMatch}, so an addition and its removal are always selected together.
+ * BoundPredicate#mayMatch}, and a removal has no statistics that its addition lacks, so an addition
+ * is never selected without its removal.
  */
 final class FileSelector {
   private static final int MAX_UNINDEXED_FILE_COUNT = 256;

@@ -154,13 +154,22 @@ final class PageScan {
   }
 
   private boolean addFiles(FileList files, boolean isRemoval) {
-    checkState(!isRemoval, "The index removes a file that it does not add: %s", files.get(0));
+    if (isRemoval) {
+      // The predicate can exclude an addition by the statistics that its removal omits.
+      files.forEach(
+          file ->
+              checkState(
+                  file.omitsStatistics(),
+                  "The index removes a file that it does not add: %s",
+                  file));
+      return true;
+    }
     int count = Math.max(files.countFilesWithin(maxByteCount - byteCount), byteCount == 0 ? 1 : 0);
     FileList accepted = count == files.size() ? files : files.subList(0, count);
     slices.add(accepted);
     byteCount += accepted.getEncodedByteCount();
     if (count < files.size()) {
-      resumeToken = ByteString.copyFrom(files.get(count).toBytes());
+      resumeToken = ByteString.copyFrom(files.get(count).getSortKey());
     }
     return resumeToken.isEmpty();
   }

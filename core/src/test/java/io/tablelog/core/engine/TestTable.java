@@ -13,6 +13,8 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.Capabilities;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
@@ -45,13 +47,23 @@ final class TestTable {
   }
 
   TestTable(ObjectStore store) {
+    this(store, TableFormats.CURRENT.getVersion());
+  }
+
+  TestTable(int formatVersion) {
+    this(new MemoryObjectStore(InstantSource.system()), formatVersion);
+  }
+
+  private TestTable(ObjectStore store, int formatVersion) {
     this.store = store;
     engine = startEngine("");
     Entry.Builder create =
         Entry.newBuilder()
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))
             .setCreate(DEFINITION.toProto());
-    commitRequest(createRequest(LogRecord.newBuilder().setEntry(create)));
+    commitRequest(
+        createRequest(LogRecord.newBuilder().setEntry(create))
+            .setCapabilities(Capabilities.newBuilder().setFormatVersion(formatVersion)));
     leaseId = openLease(false);
   }
 

@@ -105,9 +105,11 @@ final class ScanPlanner {
         writeTask(json, converter.apply(files.get(index++)), layout, residual);
       }
       json.writeEndArray();
-      // A resume token is the encoding of the next file.
+      // A resume token is the sort key of the next file.
       byte[] token =
-          index < files.size() ? files.get(index).toBytes() : page.getResumeToken().toByteArray();
+          index < files.size()
+              ? files.get(index).getSortKey()
+              : page.getResumeToken().toByteArray();
       if (token.length > 0) {
         json.writeArrayFieldStart("plan-tasks");
         json.writeString(scan.formatPlanTask(token));

@@ -1,18 +1,17 @@
 package io.tablelog.server.maintenance;
 
-import java.util.Optional;
-import io.tablelog.core.cleanup.StoredRetention;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.StoredRetention;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * When a server cleans the tables that it commits to.
  *
  * @param interval between the starts of passes over an active table
  * @param retention how long a superseded version stays readable, in tables without the {@code
- * retention} property; when empty, each table's {@link StoredRetention}
+ *     retention} property; when empty, each table's {@link StoredRetention}
  */
 public record CleanupSchedule(Duration interval, Optional<Duration> retention) {
   public static final CleanupSchedule DEFAULT =
@@ -21,6 +20,8 @@ public record CleanupSchedule(Duration interval, Optional<Duration> retention) {
   public CleanupSchedule {
     checkArgument(
         interval.toMillis() > 0, "The cleanup interval %s must be at least 1 ms", interval);
-    retention.ifPresent(period -> checkArgument(!period.isNegative(), "The retention %s must not be negative", period));
+    retention.ifPresent(
+        period ->
+            checkArgument(!period.isNegative(), "The retention %s must not be negative", period));
   }
 }

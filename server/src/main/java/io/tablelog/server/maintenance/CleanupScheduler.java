@@ -11,7 +11,6 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.metrics.ServerMetrics;
@@ -82,7 +81,11 @@ public final class CleanupScheduler implements AutoCloseable {
     this.address = address;
     this.members = members;
     this.interval = schedule.interval();
-    this.options = schedule.retention().map(CleanupOptions.DEFAULT::withDefaultRetention).orElse(CleanupOptions.DEFAULT);
+    this.options =
+        schedule
+            .retention()
+            .map(CleanupOptions.DEFAULT::withDefaultRetention)
+            .orElse(CleanupOptions.DEFAULT);
     this.metrics = metrics;
     this.listedHour = getEpochHour();
     this.task =
@@ -90,7 +93,9 @@ public final class CleanupScheduler implements AutoCloseable {
             scheduler,
             Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL),
             this::startDuePasses);
-schedule.retention().ifPresent(period -> RetentionRecorder.startRecording(pool.getStore(), period));
+    schedule
+        .retention()
+        .ifPresent(period -> RetentionRecorder.startRecording(pool.getStore(), period));
   }
 
   /** Returns, by table, the seconds by which the next successful pass is overdue. */
@@ -218,11 +223,12 @@ schedule.retention().ifPresent(period -> RetentionRecorder.startRecording(pool.g
             && members.contains(writer)
             && scheduler.getWallTime().toEpochMilli() - state.position().timestampMs()
                 < ACTIVE_COMMITTER_PERIOD.toMillis();
-    
+
     // A directory need not be a table, and an active committer cleans its table itself.
     return state.getSequence() == 0 || hasOtherCommitter
         ? completedFuture(0L)
-        : Cleaner.runPass(engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
+        : Cleaner.runPass(
+                engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
             .thenApply(CleanupResult::countDeletedObjects);
   }
 

@@ -1,7 +1,7 @@
 package io.tablelog.server.maintenance;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.concurrent.CompletableFuture;
+
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.log.LogFile;
@@ -10,6 +10,7 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
