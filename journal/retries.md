@@ -49,6 +49,12 @@ a refused new checkpoint leaves an offset log entry, so its second run is a repl
 never touch a table. The rule is therefore that the epoch is a replay and was planned before the commit, with 10 s for clock skew.
 It is the only use of a clock, and it applies only to those commits. `StoredCheckpointTest` runs on files that the first release wrote.
 
+## Skipping a committed statement
+
+A planner rule replaces a committed write with a node that only reports it. The first version passed its tests, but failed in PySpark
+on a `foreachBatch` after `dropDuplicates`: nothing had evaluated the replayed micro-batch, so its state was never
+committed. A skipped write now evaluates the micro-batch if the query is stateful.
+
 ## A new checkpoint without a writer id
 
 Spark defines a new checkpoint as a new query, which doubled the rows by default. Deriving the writer id from the query's name protects

@@ -164,6 +164,15 @@ class StreamRecoveryTest extends StreamFixture {
   }
 
   @Test
+  void rebuildsStateWhenForeachBatchSkipsDuplicate() throws Exception {
+    appendEachBatch(readInput().dropDuplicates());
+    deleteFromCheckpoint("commits/0", "state/0/0/1.delta", "state/0/1/1.delta");
+    runSql("INSERT INTO input VALUES (1, 'a'), (4, 'a')");
+    appendEachBatch(readInput().dropDuplicates());
+    assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
   void refusesForeachBatchWhoseNumberHasNoSourceId() {
     catalog.loadTable("output").commitFiles(List.of(), BatchId.of("loader", 0));
     assertThatThrownBy(() -> appendEachBatch(readInput())).hasStackTraceContaining(REUSE_ERROR);

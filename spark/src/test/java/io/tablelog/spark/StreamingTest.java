@@ -162,6 +162,18 @@ class StreamingTest extends StreamFixture {
   }
 
   @Test
+  void refusesContinuousTrigger() {
+    Dataset<Row> rows = spark.readStream().format("rate").load().selectExpr("value AS id");
+    assertThatThrownBy(
+            () ->
+                createWriter(rows)
+                    .trigger(Trigger.Continuous(1000))
+                    .toTable("output")
+                    .awaitTermination())
+        .hasMessageContaining("does not support the continuous trigger");
+  }
+
+  @Test
   void selectsFileColumn() throws Exception {
     runStream(readInput().select("_file", "id"), "files", "checkpoint", Map.of());
     assertThat(queryRows("SELECT * FROM files"))

@@ -67,6 +67,9 @@ public final class BatchIds {
     JobResult result =
         callInterruptibly(
             () -> takeBatchId(options).map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
+    if (result.duplicate()) {
+      StreamingQueries.advanceState();
+    }
     CommitReports.storeCommit(new Committed(result.version(), result.duplicate()));
     return result;
   }

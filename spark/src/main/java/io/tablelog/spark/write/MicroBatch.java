@@ -36,6 +36,11 @@ record MicroBatch(
 
   /** Returns the micro-batch that {@code query} is running. */
   static MicroBatch of(StreamExecution query) {
+    // Spark registers a new run of a query before it stops the previous one.
+    checkState(
+        query.getLatestExecutionContext().batchId() >= 0,
+        "Streaming query %s is being restarted",
+        query.id());
     String offsets =
         CollectionConverters.asJava(query.availableOffsets().baseMap()).values().stream()
             .map(Offset::json)

@@ -1,6 +1,5 @@
 package io.tablelog.spark.write;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import static io.tablelog.spark.session.Interrupts.runInterruptibly;
@@ -55,7 +54,13 @@ final class MicroBatchWrite implements StreamingWrite {
               "partitionOverwriteMode",
               "overwrite-mode");
 
-  private final StreamExecution query = StreamingQueries.getCurrentQuery();
+  private final StreamExecution query =
+      StreamingQueries.findCurrentQuery()
+          .filter(MicroBatchExecution.class::isInstance)
+          .orElseThrow(
+              () ->
+                  new UnsupportedOperationException(
+                      "The Tablelog sink does not support the continuous trigger"));
   private final SinkRun.SinkTable sink = (SinkRun.SinkTable) query.sink();
   private final SinkRun run = sink.getSinkRun();
   private final Table table = sink.getTableVersion().table();
@@ -73,9 +78,6 @@ final class MicroBatchWrite implements StreamingWrite {
       CompletableFuture<Snapshot> head) {}
 
   MicroBatchWrite(LogicalWriteInfo info, String operation, @Nullable Replacement replacement) {
-    checkArgument(
-        query instanceof MicroBatchExecution,
-        "The Tablelog sink does not support the continuous trigger");
     this.info = info;
     this.options = OPTIONS.parseOptions(info.options().asCaseSensitiveMap());
     this.operation = "streaming " + operation;

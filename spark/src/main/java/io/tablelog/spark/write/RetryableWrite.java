@@ -1,6 +1,7 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.client.Table;
+import io.tablelog.spark.session.StreamingQueries;
 import java.util.Map;
 import java.util.Optional;
 
@@ -18,6 +19,7 @@ public interface RetryableWrite {
             duplicate ->
                 () -> {
                   BatchIds.takeBatchId(options);
+                  StreamingQueries.advanceState();
                   CommitReports.reportCommit(table, duplicate);
                 });
   }
