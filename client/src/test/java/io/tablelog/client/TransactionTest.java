@@ -176,6 +176,34 @@ class TransactionTest extends DirectModeFixture {
     assertThat(table.getLeases()).allMatch(lease -> lease.pinnedVersion().isEmpty());
   }
 
+  @Test
+  void refusesEveryChangeAfterItIsClosed() {
+    Transaction transaction = table.beginTransaction();
+    transaction.close();
+
+    assertThatThrownBy(() -> transaction.removeFiles(inputs)).hasMessage("The commit is closed");
+    assertThatThrownBy(() -> transaction.cancelAdditions(inputs))
+        .hasMessage("The commit is closed");
+    assertThatThrownBy(() -> transaction.cancelRemovals(inputs)).hasMessage("The commit is closed");
+    assertThatThrownBy(transaction::commitWithoutBatchId).hasMessage("The commit is closed");
+  }
+
+  @Test
+  void reportsADefinitionChangeWhenItAdvances() {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.recordRead(hasTag("a"));
+      table.alterTable(SchemaChange.renameColumn("id", "key"));
+
+      assertThat(transaction.advanceReadVersion())
+          .extracting(change -> change.entry().kind())
+          .containsExactly(HistoryEntry.Kind.ALTER);
+      assertThat(table.getSnapshotAt(1).getDefinition()).isEqualTo(TestFiles.DEFINITION);
+      assertThat(table.getDefinition())
+          .isEqualTo(transaction.getDefinition())
+          .isNotEqualTo(TestFiles.DEFINITION);
+    }
+  }
+
   private static void runUntilBlocked(Runnable task) {
     Thread thread = new Thread(task);
     thread.start();

@@ -1,6 +1,7 @@
 package io.tablelog.core.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tablelog.core.message.ReadRequest;
@@ -9,6 +10,7 @@ import io.tablelog.core.runtime.SystemScheduler;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +45,22 @@ class TimeTravelTest {
         assertThat(reader.readSnapshot(request).join().getVersion()).isEqualTo(expectedVersion);
       }
     }
+  }
+
+  @Test
+  void keepsTimestampsOrderedWhenAClockIsSlightlySlow() {
+    long createdMs = table.engine.confirmHead().join().position().timestampMs();
+    wallTime = Instant.ofEpochMilli(createdMs).minusSeconds(60);
+    startWriter().submitCommit(table.createAppend("writer", 1, List.of()).build()).join();
+
+    assertThat(table.engine.confirmHead().join().position().timestampMs()).isEqualTo(createdMs);
+    assertThatThrownBy(
+            () ->
+                table
+                    .engine
+                    .readSnapshot(ReadRequest.newBuilder().setTimestampMs(1).build())
+                    .join())
+        .hasMessageContaining("no version at or before");
   }
 
   private TableEngine startWriter() {

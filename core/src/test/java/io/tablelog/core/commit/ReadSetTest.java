@@ -1,0 +1,62 @@
+package io.tablelog.core.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.storage.MemoryObjectStore;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadSetTest {
+  /**
+   * The commit loop does no I/O, so it must postpone such a transaction instead of accepting it.
+   */
+  @Test
+  void needsTheStagedListsOfAChangeThatMayMatchARead() {
+    ReadSet readSet =
+        new ReadSet(
+            CommitRequest.newBuilder()
+                .addReadPredicates(BoundPredicate.ALWAYS_TRUE.toProto())
+                .build(),
+            ChangedFiles.NONE);
+    Upload upload = new Upload(1, 1);
+    PartStore parts =
+        new PartStore(
+            new MemoryObjectStore(InstantSource.system()),
+            new PartCache(1 << 20),
+            SystemScheduler.getInstance());
+    List<DataFile> files =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                index ->
+                    DataFile.builder()
+                        .setPath(upload.createDataKey("f" + index))
+                        .setRowCount(1)
+                        .build())
+            .toList();
+    FileSet staged = FileSets.stageFiles(files, new PartWriter(parts, upload)).join();
+
+    assertThat(readSet.needsAnyPart(DataChange.newBuilder().setAdded(staged).build())).isTrue();
+    assertThat(readSet.needsAnyPart(DataChange.newBuilder().setRemoved(staged).build())).isTrue();
+    assertThat(
+            readSet.needsAnyPart(
+                DataChange.newBuilder()
+                    .setKind(DataChange.Kind.COMPACTION)
+                    .setAdded(staged)
+                    .setRemoved(staged)
+                    .build()))
+        .isFalse();
+  }
+}
