@@ -1,35 +1,145 @@
 package io.tablelog.spark;
 
-import io.tablelog.spark.session.TableVersion;
-import org.apache.spark.sql.connector.catalog.StagedTable;
-import org.apache.spark.sql.connector.write.LogicalWriteInfo;
-import org.apache.spark.sql.connector.write.WriteBuilder;
+import static com.google.common.base.Preconditions.checkArgument;
 
-/** The target of CREATE or REPLACE TABLE. The write of the statement's query is its commit. */
-final class StagedTablelogTable extends TablelogTable implements StagedTable {
-  private final Runnable undoCreate;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.write.CreationWrite;
+import io.tablelog.spark.write.SchemaEvolution;
+import io.tablelog.spark.write.WriteOptions;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.StagedTable;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.internal.SQLConf;
+
+/**
+ * The target of CREATE TABLE AS SELECT or REPLACE TABLE. The write of the statement's query is its
+ * only commit. A replacement overwrites the rows of the existing table where it can, which keeps
+ * the history.
+ */
+final class StagedTablelogTable implements StagedTable, SupportsWrite {
+  private final String name;
+  private final TableInfo info;
+  private final CreationWrite.Target target;
+  private final boolean maybeSaveAsTable;
   private boolean hasQuery;
 
-  StagedTablelogTable(String name, TableVersion version, Runnable undoCreate) {
-    super(name, version);
-    this.undoCreate = undoCreate;
+  StagedTablelogTable(
+      String name, TableInfo info, CreationWrite.Target target, LogicalPlan statement) {
+    this.name = name;
+    this.info = info;
+    this.target = target;
+    // Spark plans saveAsTable as CREATE OR REPLACE TABLE AS SELECT, always with a provider.
+    this.maybeSaveAsTable =
+        info.properties().containsKey(TableCatalog.PROP_PROVIDER)
+            && statement.origin().sqlText().isEmpty();
   }
 
   @Override
-  public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public Column[] columns() {
+    return TableDefinitions.toColumns(target.definition());
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(TableCapability.BATCH_WRITE, TableCapability.TRUNCATE);
+  }
+
+  @Override
+  public WriteBuilder newWriteBuilder(LogicalWriteInfo write) {
     hasQuery = true;
-    return super.newWriteBuilder(info);
+    Map<String, String> options = write.options().asCaseSensitiveMap();
+    return findOverwrittenTable(options)
+        .map(table -> table.newWriteBuilder(write))
+        .orElseGet(() -> new CreationBuilder(new CreationWrite(target, options)));
+  }
+
+  private Optional<TablelogTable> findOverwrittenTable(Map<String, String> rawOptions) {
+    if (target.replaced().isEmpty()) {
+      return Optional.empty();
+    }
+    TablelogTable existing = new TablelogTable(name, target.replaced().get());
+    TableDefinition definition = existing.getTableVersion().getDefinition();
+    WriteOptions options = WriteOptions.parseOptions(rawOptions);
+    checkOverwriteMode(definition, options);
+    if (options.overwritesPart() || (maybeSaveAsTable && !options.overwritesSchema())) {
+      checkArgument(
+          info.partitions().length == 0
+              || TableDefinitions.hasSamePartitioning(definition, target.definition()),
+          "The write is not partitioned like table %s %s; omit partitionBy, or set overwriteSchema=true",
+          name,
+          definition);
+      if (WriteOptions.mergesSchema(rawOptions)) {
+        existing =
+            existing.withChanges(
+                SchemaEvolution.findChanges(definition.getSchema(), info.schema()));
+      } else if (!options.overwritesPart()) {
+        checkArgument(
+            info.columns().length == existing.columns().length,
+            "The write does not have the columns of table %s %s; set mergeSchema=true or overwriteSchema=true",
+            name,
+            definition);
+      }
+    } else if (!TableDefinitions.hasSameLayout(definition, target.definition())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        existing.withChanges(
+            TableDefinitions.findPropertyChanges(
+                existing.getTableVersion().getDefinition(), info)));
+  }
+
+  /**
+   * Delta Lake applies the session's mode to saveAsTable, but Iceberg and Parquet replace every
+   * partition.
+   */
+  private void checkOverwriteMode(TableDefinition existing, WriteOptions options) {
+    boolean dependsOnSession =
+        maybeSaveAsTable
+            && !existing.getPartitionFields().isEmpty()
+            && !options.overwritesPart()
+            && !options.hasOverwriteMode("static");
+    checkArgument(
+        !dependsOnSession
+            || !SQLConf.get()
+                .getConfString(SQLConf.PARTITION_OVERWRITE_MODE().key())
+                .equalsIgnoreCase("dynamic"),
+        "With spark.sql.sources.partitionOverwriteMode=dynamic, saveAsTable could mean all of table %s or only the written partitions; set the write option partitionOverwriteMode to static or dynamic",
+        name);
   }
 
   @Override
   public void commitStagedChanges() {
-    if (!hasQuery && getTableVersion().snapshot().getFileCount() > 0) {
-      truncateTable();
+    if (!hasQuery) {
+      TableDefinitions.checkDeclaredTypes(info);
+      findOverwrittenTable(Map.of())
+          .ifPresentOrElse(
+              TablelogTable::truncateTable,
+              () -> new CreationWrite(target, Map.of()).commitWithoutRows());
     }
   }
 
   @Override
-  public void abortStagedChanges() {
-    undoCreate.run();
+  public void abortStagedChanges() {}
+
+  private record CreationBuilder(CreationWrite build) implements SupportsTruncate {
+    @Override
+    public WriteBuilder truncate() {
+      return this;
+    }
   }
 }

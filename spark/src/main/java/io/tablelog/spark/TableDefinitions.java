@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
@@ -36,7 +38,7 @@ final class TableDefinitions {
 
   private TableDefinitions() {}
 
-  static TableDefinition createDefinition(TableInfo info) {
+  private static Map<String, String> convertProperties(TableInfo info) {
     Map<String, String> properties = TablePropertyRules.convertProperties(info.properties());
     String provider =
         Objects.requireNonNullElse(properties.remove(TableCatalog.PROP_PROVIDER), PROVIDER);
@@ -44,6 +46,11 @@ final class TableDefinitions {
         provider.equalsIgnoreCase(PROVIDER) || provider.equalsIgnoreCase("parquet"),
         "USING %s is not supported in a Tablelog catalog",
         provider);
+    return properties;
+  }
+
+  static TableDefinition createDefinition(TableInfo info) {
+    Map<String, String> properties = convertProperties(info);
     checkArgument(
         info.constraints().length == 0,
         "Constraints other than NOT NULL are not supported: %s",
@@ -124,8 +131,44 @@ final class TableDefinitions {
     // The columns of a query are always nullable, so only an added NOT NULL is a change.
     return existingSchema.sameType(newSchema)
         && DataType$.MODULE$.equalsIgnoreNameAndCompatibleNullability(existingSchema, newSchema)
-        && Lists.transform(existing.getPartitionFields(), Field::name)
-            .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
+        && hasSamePartitioning(existing, replacement);
+  }
+
+  static boolean hasSamePartitioning(TableDefinition existing, TableDefinition replacement) {
+    return Lists.transform(existing.getPartitionFields(), Field::name)
+        .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
+  }
+
+  /**
+   * Returns a definition that also has those properties of {@code replaced} that {@code info} does
+   * not set.
+   */
+  static TableDefinition createReplacement(TableDefinition replaced, TableInfo info) {
+    TableDefinition definition = createDefinition(info);
+    return definition.withProperties(
+        Maps.filterKeys(
+            replaced.getProperties(),
+            key ->
+                !key.startsWith(COMMENT_PREFIX) && !definition.getProperties().containsKey(key)));
+  }
+
+  /** Returns the changes that give {@code existing} the properties and comments of {@code info}. */
+  static TableChange[] findPropertyChanges(TableDefinition existing, TableInfo info) {
+    // Spark sets the owner in every statement.
+    Stream<TableChange> properties =
+        convertProperties(info).entrySet().stream()
+            .filter(property -> !property.getKey().equals(TableCatalog.PROP_OWNER))
+            .map(property -> TableChange.setProperty(property.getKey(), property.getValue()));
+    Stream<TableChange> comments =
+        Arrays.stream(info.columns())
+            .filter(column -> column.comment() != null)
+            .map(
+                column ->
+                    TableChange.updateColumnComment(
+                        new String[] {column.name()}, column.comment()));
+    return Stream.concat(properties, comments)
+        .filter(change -> !existing.applyChanges(convertChanges(existing, change)).equals(existing))
+        .toArray(TableChange[]::new);
   }
 
   static SchemaChange[] convertChanges(TableDefinition definition, TableChange... changes) {

@@ -5,11 +5,14 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.procedure.Procedures;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
+import io.tablelog.spark.write.CreationWrite;
+import io.tablelog.spark.write.CreationWrite.ExistingTableAction;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -21,6 +24,8 @@ import java.util.function.Function;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
+import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
@@ -141,13 +146,6 @@ public final class TablelogCatalog
   public Table createTable(Identifier identifier, TableInfo info)
       throws TableAlreadyExistsException, NoSuchNamespaceException {
     TableDefinitions.checkDeclaredTypes(info);
-    return stageCreate(identifier, info);
-  }
-
-  /** The table is visible, and empty, while the query of a CREATE TABLE AS SELECT runs. */
-  @Override
-  public StagedTable stageCreate(Identifier identifier, TableInfo info)
-      throws TableAlreadyExistsException, NoSuchNamespaceException {
     checkNamespace(identifier.namespace());
     try {
       getWarehouse()
@@ -156,54 +154,68 @@ public final class TablelogCatalog
     } catch (TableExistsException e) {
       throw new TableAlreadyExistsException(identifier);
     }
-    TableVersion created = getWarehouse().loadHead(identifier.name());
-    return new StagedTablelogTable(
-        qualifyName(identifier),
-        created,
-        () -> {
-          if (created.table().getSnapshot().getVersion() == created.snapshot().getIncarnation()) {
-            dropTable(identifier);
-          }
-        });
+    return new TablelogTable(qualifyName(identifier), getWarehouse().loadHead(identifier.name()));
+  }
+
+  /**
+   * Ignores {@code max-staleness}, because the answer decides whether IF NOT EXISTS does its work.
+   */
+  @Override
+  public boolean tableExists(Identifier identifier) {
+    return findHead(identifier).isPresent();
+  }
+
+  @Override
+  public StagedTable stageCreate(Identifier identifier, TableInfo info)
+      throws NoSuchNamespaceException {
+    checkNamespace(identifier.namespace());
+    boolean ignoresExisting =
+        getRunningStatement() instanceof CreateTableAsSelect create && create.ignoreIfExists();
+    return stageTable(
+        identifier,
+        info,
+        ignoresExisting ? ExistingTableAction.IGNORE : ExistingTableAction.FAIL,
+        Optional.empty());
   }
 
   @Override
   public StagedTable stageReplace(Identifier identifier, TableInfo info)
       throws NoSuchTableException {
-    return stageOverwrite(identifier, loadHead(identifier), info);
+    return stageTable(
+        identifier, info, ExistingTableAction.REPLACE, Optional.of(loadHead(identifier)));
   }
 
   @Override
   public StagedTable stageCreateOrReplace(Identifier identifier, TableInfo info)
       throws NoSuchNamespaceException {
-    Optional<TableVersion> head = findHead(identifier);
-    try {
-      return head.isPresent()
-          ? stageOverwrite(identifier, head.get(), info)
-          : stageCreate(identifier, info);
-    } catch (TableAlreadyExistsException e) {
-      throw new IllegalStateException(
-          "Another writer has just created " + qualifyName(identifier), e);
-    }
+    checkNamespace(identifier.namespace());
+    return stageTable(identifier, info, ExistingTableAction.REPLACE, findHead(identifier));
   }
 
-  /**
-   * Without staging, Spark drops the table before it runs the query, and a failed query loses it.
-   */
-  private StagedTable stageOverwrite(Identifier identifier, TableVersion head, TableInfo info) {
-    checkArgument(
-        TableDefinitions.hasSameLayout(
-            head.getDefinition(), TableDefinitions.createDefinition(info)),
-        "Cannot atomically replace %s %s with other columns, NOT NULL constraints or partitioning; alter or drop it first",
+  private StagedTable stageTable(
+      Identifier identifier,
+      TableInfo info,
+      ExistingTableAction action,
+      Optional<TableVersion> replaced) {
+    TableDefinition definition =
+        replaced
+            .map(table -> TableDefinitions.createReplacement(table.getDefinition(), info))
+            .orElseGet(() -> TableDefinitions.createDefinition(info));
+    return new StagedTablelogTable(
         qualifyName(identifier),
-        head.getDefinition());
-    return new StagedTablelogTable(qualifyName(identifier), head, () -> {});
+        info,
+        new CreationWrite.Target(getWarehouse(), identifier.name(), definition, action, replaced),
+        getRunningStatement());
+  }
+
+  private static LogicalPlan getRunningStatement() {
+    return DriverResources.getCurrent().findExecution().orElseThrow().logical();
   }
 
   @Override
   public Table alterTable(Identifier identifier, TableChange... changes)
       throws NoSuchTableException {
-    // Schema evolution happens while a statement is analyzed, which EXPLAIN does too.
+    // Spark's own schema evolution happens while a statement is analyzed, which EXPLAIN does too.
     checkArgument(
         DriverResources.getCurrent()
             .findExecution()

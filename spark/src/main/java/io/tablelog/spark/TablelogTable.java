@@ -21,6 +21,7 @@ import org.apache.spark.sql.connector.catalog.SupportsRowLevelOperations;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
+import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.IdentityTransform;
 import org.apache.spark.sql.connector.expressions.Transform;
@@ -32,12 +33,13 @@ import org.apache.spark.sql.connector.write.RowLevelOperationInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a table. Because it reports that version, Spark moves all of a query's references
  * to the table to one new version just before it plans the query.
  */
-class TablelogTable
+final class TablelogTable
     implements SupportsRead,
         SupportsWrite,
         SupportsRowLevelOperations,
@@ -86,8 +88,18 @@ class TablelogTable
   }
 
   @Override
-  public String version() {
-    return Long.toString(version.snapshot().getVersion());
+  public TablelogTable withChanges(TableChange... changes) {
+    return new TablelogTable(
+        name,
+        version.withChanges(TableDefinitions.convertChanges(version.getDefinition(), changes)));
+  }
+
+  /** Null with pending changes, because Spark would discard them when it moves to a new version. */
+  @Override
+  public @Nullable String version() {
+    return version.pendingChanges().isEmpty()
+        ? Long.toString(version.snapshot().getVersion())
+        : null;
   }
 
   @Override

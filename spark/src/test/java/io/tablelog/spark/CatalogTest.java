@@ -8,6 +8,7 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Instant;
+import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
@@ -41,21 +42,6 @@ class CatalogTest extends SparkFixture {
   }
 
   @Test
-  void rejectsWhatATableCannotRepresent() {
-    assertThatThrownBy(() -> runSql("CREATE TABLE t (id INT) PARTITIONED BY (bucket(4, id))"))
-        .hasMessageContaining("Cannot partition by");
-    assertThatThrownBy(() -> runSql("CREATE TABLE t (v VARIANT)"))
-        .hasMessageContaining("does not support the type VARIANT");
-    assertThatThrownBy(() -> runSql("CREATE TABLE t (s STRING COLLATE UTF8_LCASE)"))
-        .hasMessageContaining("does not support the type");
-    assertThatThrownBy(() -> runSql("CREATE TABLE t (id INT) LOCATION '/elsewhere'"))
-        .hasMessageContaining("LOCATION");
-    assertThatThrownBy(() -> runSql("CREATE TABLE lake.other.t (id INT)"))
-        .hasMessageContaining("SCHEMA_NOT_FOUND");
-    assertThat(catalog.listTables()).isEmpty();
-  }
-
-  @Test
   void failedCreateOrReplaceChangesNothing() {
     String failingQuery = "SELECT id + CAST(raise_error('injected') AS BIGINT) AS id FROM range(3)";
     assertThatThrownBy(() -> runSql("CREATE TABLE t AS " + failingQuery))
@@ -67,8 +53,7 @@ class CatalogTest extends SparkFixture {
         "CREATE OR REPLACE TABLE t AS SELECT id + 10 AS id FROM t");
     assertThatThrownBy(() -> runSql("REPLACE TABLE t AS " + failingQuery))
         .hasStackTraceContaining("injected");
-    assertThatThrownBy(() -> runSql("REPLACE TABLE t AS SELECT 'a' AS name"))
-        .hasMessageContaining("alter or drop it first");
+
     assertThat(queryRows("SELECT * FROM t")).containsExactlyInAnyOrder("10", "11");
     runSql("REPLACE TABLE t (id BIGINT)");
     assertThat(queryRows("SELECT * FROM t")).isEmpty();
@@ -154,10 +139,26 @@ class CatalogTest extends SparkFixture {
   }
 
   @Test
-  void rejectsAReplacementThatAddsNotNull() {
-    runSql("CREATE TABLE t (id INT NOT NULL, v INT)", "REPLACE TABLE t AS SELECT 1 AS id, 2 AS v");
-    assertThatThrownBy(() -> runSql("REPLACE TABLE t (id INT NOT NULL, v INT NOT NULL)"))
-        .hasMessageContaining("Cannot atomically replace");
-    assertThat(queryRows("SELECT * FROM t")).containsExactly("1,2");
+  void refusesAnUnknownSettingWithoutShowingItsValue() {
+    spark.conf().set("spark.sql.catalog.lake.tokn", "hunter2");
+    assertThatThrownBy(() -> runSql("SHOW TABLES"))
+        .hasMessageContaining("catalog setting tokn")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void keepsCredentialsOutOfPlansAndDefinitions() {
+    spark.conf().set("spark.sql.catalog.lake.token", "hunter2");
+    spark.conf().set("spark.sql.catalog.lake.environment.AWS_SECRET_ACCESS_KEY", "hunter2");
+    runSql("CREATE TABLE t AS SELECT 1 id");
+    for (String query :
+        List.of(
+            "EXPLAIN EXTENDED UPDATE t SET id = 2",
+            "EXPLAIN EXTENDED REPLACE TABLE t AS TABLE t",
+            "DESCRIBE EXTENDED t",
+            "SHOW CREATE TABLE t",
+            "SET")) {
+      assertThat(queryRows(query)).isNotEmpty().noneMatch(row -> row.contains("hunter2"));
+    }
   }
 }

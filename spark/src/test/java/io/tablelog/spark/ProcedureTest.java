@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcedureTest extends SparkFixture {
@@ -145,5 +146,50 @@ class ProcedureTest extends SparkFixture {
     runSql("CALL lake.system.import(table => 't', location => '" + location + "')");
     assertThat(queryRows(query)).containsExactlyInAnyOrder("1", "9");
     assertThat(spark.catalog().isCached("t")).isTrue();
+  }
+
+  @Test
+  void keepsTheMatchesOfOtherFilesWhenAMatchedFileIsDeleted() {
+    runSql(
+        "INSERT INTO t VALUES (7, 'a', 'old')",
+        "CREATE TEMPORARY VIEW keys AS SELECT id FROM range(1, 8, 6, 1)");
+    registerHook(runConcurrently("DELETE FROM t WHERE id = 7"));
+    runSql(
+        "CREATE TEMPORARY VIEW changes AS SELECT run_hook(id) id, 'a' p, 'new' v FROM keys",
+        MERGE.formatted("id"));
+    assertRows("1,a,new", "2,a,old", "7,a,new", "3,b,old", "null,b,old", "50,c,old");
+  }
+
+  @Test
+  void cutsCompactedFilesAtTheTargetSize() {
+    runSql(
+        "CREATE TABLE large AS SELECT md5(string(id)) v FROM range(0, 100000, 1, 1)",
+        "CALL lake.system.compact('large', target_size => '512k', rewrite_all => true)");
+    assertThat(listFiles("large"))
+        .hasSizeGreaterThan(2)
+        .allMatch(file -> file.getByteCount() < 1 << 20);
+    assertThat(queryRows("SELECT count(DISTINCT v) FROM large")).containsExactly("100000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      merge('t', 'changes', 'id', reservation => '3min') | exceeds the limit
+      merge('t', 'changes', 'id', reservation => 'soon') | reservation=soon
+      merge('t', 'changes', 'id', max_rounds => 0) | less than 1
+      merge('t', 'changes', 'absent') | absent
+      merge('t', 'changes', 'id', writer_id => 'w') | batch number
+      compact('t', target_size => '0') | target_size=0
+      compact('t', sort_by => 'absent') | absent
+      compact('t', condition => 'length(p) = 1') | cannot select files
+      """)
+  void checksArgumentsBeforeItReadsRows(String call, String expectedMessage) {
+    runSql(
+        "CREATE TEMPORARY VIEW changes AS SELECT id, string(raise_error('read')) p, '' v FROM range(1)");
+    assertThatThrownBy(() -> runSql("CALL lake.system." + call))
+        .hasMessageContaining(expectedMessage);
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.file.DataFile;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -109,7 +110,7 @@ class RowChangeTest extends SparkFixture {
   void addsTheColumnsThatAMergeCopies() {
     runSql(
         UPSERT.formatted("WITH SCHEMA EVOLUTION", "SELECT * FROM VALUES (7, 1), (8, 2) AS (id, a)"),
-        "MERGE WITH SCHEMA EVOLUTION INTO t USING (SELECT id, 3 b, 4 unused FROM range(9)) s ON t.id = s.id AND s.id = 8 WHEN MATCHED THEN UPDATE SET b = s.b",
+        "MERGE WITH SCHEMA EVOLUTION INTO t USING (SELECT id, 3 b, 4 unused FROM t) s ON t.id = s.id AND s.id = 8 AND t.b IS NULL WHEN MATCHED THEN UPDATE SET b = s.b",
         "SET spark.databricks.delta.schema.autoMerge.enabled=true",
         UPSERT.formatted("", "SELECT 7 id, 5 c"));
     assertThat(queryRows("SELECT * FROM t WHERE id > 5"))
@@ -130,5 +131,41 @@ class RowChangeTest extends SparkFixture {
     assertThat(queryRows("SELECT id, v FROM u WHERE " + condition)).containsExactly("1,new");
     runSql("DELETE FROM u WHERE " + condition);
     assertThat(queryRows("SELECT id, v FROM u")).containsExactly("2,old");
+  }
+
+  @Test
+  void addsNoColumnIfTheMergeFails() {
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    UPSERT.formatted(
+                        "WITH SCHEMA EVOLUTION", "SELECT 1 id, id added FROM range(2)")))
+        .hasStackTraceContaining("MERGE_CARDINALITY_VIOLATION");
+    assertThat(spark.table("t").columns()).containsExactly("id", "v");
+  }
+
+  @Test
+  void recordsTheReadsOfAMaterializedSource() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (100, 'old')"));
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "UPDATE t SET v = 'new' WHERE id = 0 AND 7 IN (SELECT max(run_hook(id)) FROM t)"))
+        .isInstanceOf(CommitConflictException.class);
+  }
+
+  /**
+   * The optimizer evaluates the hook, after the version is chosen and before the transaction
+   * begins.
+   */
+  @Test
+  void refusesAStatementWhoseReadSetChangedDuringPlanning() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (100, 'old')"));
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "INSERT INTO t SELECT id, 'new' FROM (SELECT run_hook(id) id FROM VALUES (100L) AS (id)) ANTI JOIN t USING (id)"))
+        .isInstanceOf(CommitConflictException.class);
+    assertCounts(9, 0);
   }
 }

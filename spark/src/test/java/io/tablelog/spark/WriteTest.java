@@ -199,12 +199,8 @@ class WriteTest extends SparkFixture {
   }
 
   @Test
-  void overwritesAPartitionWhoseValueIsInvalidUtf8() {
-    runSql(
-        "INSERT INTO t VALUES (5, string(X'FF'), 50), (6, string(X'EFBFBD'), 60)",
-        "SET spark.sql.sources.partitionOverwriteMode=dynamic",
-        "INSERT OVERWRITE t VALUES (7, string(X'FF'), 70)");
-    assertThat(queryRows("SELECT id, hex(p) FROM t WHERE id > 4"))
-        .containsExactlyInAnyOrder("6,EFBFBD", "7,FF");
+  void refusesAPartitionValueThatIsInvalidUtf8() {
+    assertThatThrownBy(() -> runSql("INSERT INTO t VALUES (5, string(X'FF'), 50)"))
+        .hasStackTraceContaining("not valid UTF-8");
   }
 }

@@ -1,5 +1,7 @@
 package io.tablelog.spark.convert;
 
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Strategy;
+
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Schema;
@@ -54,22 +56,22 @@ public record RowCondition(Schema schema, Expression expression) {
             .formatted(text));
   }
 
-  /** Returns the equivalent predicate, if there is one. */
-  public Optional<Predicate> convertExactly() {
+  /** Returns the equivalent predicate on files that follow {@code fileSchema}, if there is one. */
+  public Optional<Predicate> convertExactly(Schema fileSchema) {
     return Try.apply(() -> DataSourceV2Strategy$.MODULE$.translateFilterV2(expression).get())
         .fold(
             error -> Optional.empty(),
-            predicate -> SparkPredicates.convertExactly(schema, predicate));
+            predicate -> SparkPredicates.convertExactly(fileSchema, predicate));
   }
 
   /** Returns a predicate that matches at least the rows that this condition matches. */
-  public Predicate convertConservatively() {
+  public Predicate convertConservatively(Schema fileSchema) {
     return expression instanceof And
         ? Predicates.and(
             Seqs.stream(expression.children())
-                .map(child -> new RowCondition(schema, child).convertConservatively())
+                .map(child -> new RowCondition(schema, child).convertConservatively(fileSchema))
                 .toList())
-        : convertExactly().orElse(Predicates.alwaysTrue());
+        : convertExactly(fileSchema).orElse(Predicates.alwaysTrue());
   }
 
   /**

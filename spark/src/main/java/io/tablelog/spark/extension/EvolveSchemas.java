@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -27,7 +26,6 @@ import org.apache.spark.sql.catalyst.plans.logical.UpdateStarAction;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.StructField;
@@ -38,8 +36,9 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Adds and widens columns for {@code mergeSchema} and MERGE WITH SCHEMA EVOLUTION, before Spark
- * resolves the write. Spark 4.1 has no rule for the former. Its rule for the latter gives the table
- * the types of the source, and so fails on an INT for a BIGINT column.
+ * resolves the write, and in the same commit. Spark 4.1 has no rule for the former. Its rule for
+ * the latter alters the table even if the statement fails, and tries to narrow a BIGINT column for
+ * an INT source.
  */
 final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.AnalyzerRule {
   @Override
@@ -51,14 +50,10 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
           .orElse(plan);
     } else if (plan instanceof V2WriteCommand write && write.isByName()) {
       Map<String, String> options = CollectionConverters.asJava(getWriteOptions(write));
-      Optional<DataSourceV2Relation> target =
-          WriteOptions.mergesSchema(options)
-              ? Relations.resolveTablelogRelation((LogicalPlan) write.table())
-              : Optional.empty();
-      if (target.isPresent()) {
-        // A write that will be refused must not alter the table.
-        var unused = WriteOptions.parseOptions(options);
-        return evolveForWrite(write, target.get());
+      if (WriteOptions.mergesSchema(options)) {
+        return Relations.resolveTablelogRelation((LogicalPlan) write.table())
+            .map(target -> evolveForWrite(write, target))
+            .orElse(plan);
       }
     }
     return plan;
@@ -77,12 +72,12 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
 
   private static LogicalPlan evolveForWrite(V2WriteCommand write, DataSourceV2Relation target) {
     return (LogicalPlan)
-        alterTarget(target, analyzeQuery(write.query()).schema())
+        evolveTarget(target, analyzeQuery(write.query()).schema())
             .map(write::withNewTable)
             .orElse(write);
   }
 
-  /** Returns a plain MERGE. Its target is still unresolved, so Spark loads the altered table. */
+  /** Returns a plain MERGE into the evolved table. */
   private static LogicalPlan evolveForMerge(MergeIntoTable merge, DataSourceV2Relation target) {
     LogicalPlan source = analyzeQuery(merge.sourceTable());
     Seq<MergeAction> matched = expandStars(merge.matchedActions(), source);
@@ -94,9 +89,12 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
             .filter(
                 column -> actions.stream().anyMatch(action -> copiesColumn(action, column.name())))
             .toArray(StructField[]::new);
-    var unused = alterTarget(target, new StructType(copiedColumns));
+    LogicalPlan aliasedTarget =
+        evolveTarget(target, new StructType(copiedColumns))
+            .map(evolved -> replaceLeaf(Relations.analyzePlan(merge.targetTable()), evolved))
+            .orElse(merge.targetTable());
     return merge.copy(
-        merge.targetTable(),
+        aliasedTarget,
         source,
         merge.mergeCondition(),
         matched,
@@ -138,30 +136,30 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
         : expression instanceof Attribute attribute && attribute.name().equalsIgnoreCase(column);
   }
 
-  /** Returns the altered relation, or empty if the table needs no change. */
-  private static Optional<DataSourceV2Relation> alterTarget(
+  /** Returns the evolved relation, or empty if the table needs no change. */
+  private static Optional<DataSourceV2Relation> evolveTarget(
       DataSourceV2Relation target, StructType input) {
-    TableChange[] changes =
-        SchemaEvolution.findChanges(
-            ((VersionedTable) target.table()).getTableVersion().getSchema(), input);
+    var table = (VersionedTable) target.table();
+    TableChange[] changes = SchemaEvolution.findChanges(table.getTableVersion().getSchema(), input);
     if (changes.length == 0) {
       return Optional.empty();
     }
-    try {
-      var altered =
-          ((TableCatalog) target.catalog().get()).alterTable(target.identifier().get(), changes);
-      return Optional.of(
-          DataSourceV2Relation.create(
-              altered, target.catalog(), target.identifier(), target.options(), Option.empty()));
-    } catch (NoSuchTableException e) {
-      throw new IllegalStateException(
-          "Table " + target.name() + " was dropped during the statement", e);
-    }
+    return Optional.of(
+        DataSourceV2Relation.create(
+            table.withChanges(changes),
+            target.catalog(),
+            target.identifier(),
+            target.options(),
+            Option.empty()));
   }
 
   private static LogicalPlan analyzeQuery(LogicalPlan query) {
     LogicalPlan analyzed = Relations.analyzePlan(query);
     SparkSession.active().sessionState().analyzer().checkAnalysis(analyzed);
     return analyzed;
+  }
+
+  private static LogicalPlan replaceLeaf(LogicalPlan plan, LogicalPlan leaf) {
+    return plan.children().isEmpty() ? leaf : plan.mapChildren(child -> replaceLeaf(child, leaf));
   }
 }

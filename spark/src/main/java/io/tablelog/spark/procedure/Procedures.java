@@ -130,7 +130,7 @@ public final class Procedures {
 
   private static Predicate parseFileFilter(TableVersion head, String condition) {
     return RowCondition.parseText(head.getSchema(), condition)
-        .convertExactly()
+        .convertExactly(head.getSchema())
         .orElseThrow(
             () ->
                 new IllegalArgumentException(

@@ -88,7 +88,7 @@ public final class FileTaskTable implements SupportsRead {
       public Scan build() {
         return new FixedScan(
             getReadSchema(),
-            SparkPredicates.convertConservatively(version.getSchema(), getPredicates()));
+            SparkPredicates.convertConservatively(version.getCommittedSchema(), getPredicates()));
       }
     };
   }

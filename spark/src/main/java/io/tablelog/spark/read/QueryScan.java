@@ -54,8 +54,8 @@ public final class QueryScan extends FileScan {
     super(
         version,
         readSchema,
-        SparkPredicates.convertConservatively(version.getSchema(), conjuncts),
-        convertFilters(version.getSchema(), conjuncts));
+        SparkPredicates.convertConservatively(version.getCommittedSchema(), conjuncts),
+        convertFilters(version.getCommittedSchema(), conjuncts));
     this.options = options;
     this.limit = limit;
     this.planner = planner;
@@ -115,7 +115,7 @@ public final class QueryScan extends FileScan {
 
   @Override
   public void filter(Predicate[] conjuncts) {
-    Schema schema = getVersion().getSchema();
+    Schema schema = getVersion().getCommittedSchema();
     var bound = SparkPredicates.convertConservatively(schema, conjuncts).bindToSchema(schema);
     filteredFiles.set(getFiles().stream().filter(bound::mayMatch).toList());
   }

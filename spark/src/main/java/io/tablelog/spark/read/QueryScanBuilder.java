@@ -91,7 +91,7 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   private boolean isDecidedByPartitions(Predicate conjunct) {
-    Schema schema = version.getSchema();
+    Schema schema = version.getCommittedSchema();
     return SparkPredicates.convertExactly(schema, conjunct)
         .map(predicate -> predicate.bindToSchema(schema))
         .filter(this::readsOnlyPartitionFields)
@@ -158,6 +158,6 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   private io.tablelog.core.expression.Predicate convertPredicates() {
-    return SparkPredicates.convertConservatively(version.getSchema(), getPredicates());
+    return SparkPredicates.convertConservatively(version.getCommittedSchema(), getPredicates());
   }
 }

@@ -24,7 +24,7 @@ public final class RewriteScan extends FileScan {
     super(
         version,
         readSchema,
-        SparkPredicates.convertConservatively(version.getSchema(), conjuncts),
+        SparkPredicates.convertConservatively(version.getCommittedSchema(), conjuncts),
         List.of());
   }
 

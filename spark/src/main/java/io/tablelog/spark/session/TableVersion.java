@@ -3,18 +3,44 @@ package io.tablelog.spark.session;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The version of a table that a query uses. It exists on the driver only.
  *
  * @param timeTravel whether the query named this version, instead of reading the head
+ * @param pendingChanges the changes that a write to this version commits together with its rows
  */
 public record TableVersion(
-    Table table, Snapshot snapshot, StorageAccess storage, boolean timeTravel) {
+    Table table,
+    Snapshot snapshot,
+    StorageAccess storage,
+    boolean timeTravel,
+    List<SchemaChange> pendingChanges) {
+  TableVersion(Table table, Snapshot snapshot, StorageAccess storage, boolean timeTravel) {
+    this(table, snapshot, storage, timeTravel, List.of());
+  }
+
+  /** Returns the definition with the pending changes. */
   public TableDefinition getDefinition() {
-    return snapshot.getDefinition();
+    return snapshot.getDefinition().applyChanges(pendingChanges.toArray(SchemaChange[]::new));
+  }
+
+  /** Returns the schema without the pending changes, which predicates on files must follow. */
+  public Schema getCommittedSchema() {
+    return snapshot.getDefinition().getSchema();
+  }
+
+  public TableVersion withChanges(SchemaChange... changes) {
+    return new TableVersion(
+        table,
+        snapshot,
+        storage,
+        timeTravel,
+        Stream.concat(pendingChanges.stream(), Stream.of(changes)).toList());
   }
 
   public Schema getSchema() {
@@ -28,7 +54,7 @@ public record TableVersion(
 
   /** Returns a value that is equal for two objects that stand for the same version. */
   public List<Object> getIdentity() {
-    return List.of(getTableId(), snapshot.getVersion(), timeTravel);
+    return List.of(getTableId(), snapshot.getVersion(), timeTravel, pendingChanges);
   }
 
   /** Returns another version of this table, which later commits do not invalidate. */

@@ -62,13 +62,19 @@ public final class Warehouse {
     return loadVersion(name, maxStaleness);
   }
 
-  /** Drops a table, and its handle, on which a stale read could still succeed. */
   public void dropTable(String name) {
     try {
       catalog.dropTable(name);
     } finally {
-      tables.remove(name);
+      evictHandle(name);
     }
+  }
+
+  /**
+   * Discards the handle of a dropped or replaced table, on which a stale read could still succeed.
+   */
+  public void evictHandle(String name) {
+    tables.remove(name);
   }
 
   private TableVersion loadVersion(String name, Duration staleness) {

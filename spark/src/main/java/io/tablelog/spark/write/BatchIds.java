@@ -91,7 +91,7 @@ public final class BatchIds {
             .map(original -> origin.get().confirmDuplicate(table, original, operation));
   }
 
-  private static Optional<BatchId> findBatchId(Map<String, String> options) {
+  static Optional<BatchId> findBatchId(Map<String, String> options) {
     return parseBatchId("write option", selectBatchOptions(options))
         .or(() -> parseBatchId(PREFIX + "* setting", listSettings(PREFIX)))
         .or(

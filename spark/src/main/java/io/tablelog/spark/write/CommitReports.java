@@ -1,7 +1,8 @@
 package io.tablelog.spark.write;
 
-import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
+
+import io.tablelog.client.Committed;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
@@ -17,15 +18,15 @@ public final class CommitReports {
   private CommitReports() {}
 
   /** Stores {@code committed} in the active session's settings, and logs it. */
-  public static void reportCommit(Table table, Committed committed) {
+  public static void reportCommit(String tableName, Committed committed) {
     storeCommit(committed);
     if (committed.duplicate()) {
       LOG.warn(
           "The write changed nothing: table {} already has its batch in version={}",
-          table.getName(),
+          tableName,
           committed.version());
     } else {
-      LOG.info("The write left table {} at version={}", table.getName(), committed.version());
+      LOG.info("The write left table {} at version={}", tableName, committed.version());
     }
   }
 

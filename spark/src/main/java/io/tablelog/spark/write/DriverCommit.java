@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The driver's side of one commit: a blind append unless the write reads or removes files. */
+/** The driver's side of one commit: a blind append unless the write reads, removes or alters. */
 final class DriverCommit {
   private final TableVersion target;
   private final ReadSet reads;
@@ -39,7 +39,7 @@ final class DriverCommit {
     this.write =
         callInterruptibly(
             () ->
-                replacement == null && reads.isEmpty()
+                replacement == null && reads.isEmpty() && target.pendingChanges().isEmpty()
                     ? target.table().beginAppend()
                     : reads.beginTransaction());
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
@@ -72,7 +72,7 @@ final class DriverCommit {
     Committed committed = callInterruptibly(() -> sendCommit(files, batch));
     releaseLease();
     reads.recordCommit();
-    CommitReports.reportCommit(target.table(), committed);
+    CommitReports.reportCommit(target.table().getName(), committed);
     return committed;
   }
 
@@ -83,7 +83,10 @@ final class DriverCommit {
       transaction.removeFiles(removedFiles);
     }
     write.addFiles(files);
-    if (files.isEmpty() && removedFiles.isEmpty() && batch.isEmpty()) {
+    if (files.isEmpty()
+        && removedFiles.isEmpty()
+        && batch.isEmpty()
+        && target.pendingChanges().isEmpty()) {
       return new Committed(target.snapshot().getVersion(), false);
     }
     return batch.map(write::commitBatch).orElseGet(write::commitWithoutBatchId);

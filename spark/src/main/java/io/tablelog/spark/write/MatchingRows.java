@@ -38,16 +38,16 @@ final class MatchingRows implements Replacement {
 
   @Override
   public Predicate getScope() {
-    return condition.convertConservatively();
+    return condition.convertConservatively(target.getCommittedSchema());
   }
 
   @Override
   public List<DataFile> copySurvivingRows(RowJobs jobs) {
     BoundPredicate exact =
         condition
-            .convertExactly()
+            .convertExactly(target.getCommittedSchema())
             .orElse(Predicates.alwaysFalse())
-            .bindToSchema(target.getSchema());
+            .bindToSchema(target.getCommittedSchema());
     List<DataFile> undecidedFiles = new ArrayList<>();
     for (DataFile file : target.snapshot().scanFiles(getScope())) {
       (exact.mustMatch(file) ? removedFiles : undecidedFiles).add(file);

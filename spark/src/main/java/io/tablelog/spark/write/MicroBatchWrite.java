@@ -132,7 +132,7 @@ final class MicroBatchWrite implements StreamingWrite {
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {
     if (write.duplicate().isPresent()) {
       write.commit().releaseLease();
-      CommitReports.reportCommit(table, write.duplicate().get());
+      CommitReports.reportCommit(table.getName(), write.duplicate().get());
       return write.duplicate().get();
     }
     checkWrittenColumns(

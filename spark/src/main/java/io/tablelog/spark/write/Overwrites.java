@@ -13,13 +13,13 @@ final class Overwrites {
 
   static Replacement replaceRows(TableVersion target, RowCondition condition) {
     return condition
-        .convertExactly()
+        .convertExactly(target.getCommittedSchema())
         .filter(
             predicate ->
                 target
                     .getDefinition()
                     .getPartitionFieldIds()
-                    .containsAll(predicate.bindToSchema(target.getSchema()).getFieldIds()))
+                    .containsAll(predicate.bindToSchema(target.getCommittedSchema()).getFieldIds()))
         .<Replacement>map(Replacement.MatchingFiles::new)
         .orElseGet(() -> new MatchingRows(target, condition));
   }

@@ -1,11 +1,14 @@
 package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.Snapshot;
+import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.spark.read.FileScan;
 import io.tablelog.spark.read.MaterializedQuery;
 import io.tablelog.spark.read.QueryScanBuilder;
@@ -129,14 +132,23 @@ public final class ReadSet {
     try {
       // The predicates name columns of the version that the query was planned on.
       checkState(
-          transaction.getDefinition().getSchema().equals(target.getSchema()),
+          transaction.getDefinition().getSchema().equals(target.getCommittedSchema()),
           "The schema of table %s changed after the query was planned; run it again",
           target.table().getName());
       predicates.forEach(transaction::recordRead);
+      if (!target.pendingChanges().isEmpty()) {
+        transaction.setSchemaChanges(target.pendingChanges().toArray(SchemaChange[]::new));
+      }
       return transaction;
     } catch (RuntimeException e) {
       transaction.close();
       throw e;
     }
+  }
+
+  /** Records these reads in the commit that replaces their table. */
+  void recordReads(TableCreation replacement) {
+    predicates.forEach(
+        predicate -> replacement.recordRead(requireNonNull(oldestSnapshot), predicate));
   }
 }

@@ -20,7 +20,7 @@ public interface RetryableWrite {
                 () -> {
                   BatchIds.takeBatchId(options);
                   StreamingQueries.advanceState();
-                  CommitReports.reportCommit(table, duplicate);
+                  CommitReports.reportCommit(table.getName(), duplicate);
                 });
   }
 }

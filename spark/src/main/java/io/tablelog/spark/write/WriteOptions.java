@@ -103,11 +103,11 @@ public final class WriteOptions {
   }
 
   /** Returns whether the options limit an overwrite to some of the table's rows. */
-  boolean overwritesPart() {
+  public boolean overwritesPart() {
     return values.findValue(REPLACE_WHERE).isPresent() || hasOverwriteMode("dynamic");
   }
 
-  boolean overwritesSchema() {
+  public boolean overwritesSchema() {
     return values.findValue(OVERWRITE_SCHEMA).orElse(false);
   }
 
@@ -115,7 +115,7 @@ public final class WriteOptions {
     return values.findValue(REPLACE_WHERE).map(text -> RowCondition.parseText(schema, text));
   }
 
-  boolean hasOverwriteMode(String mode) {
+  public boolean hasOverwriteMode(String mode) {
     return values.findValue(OVERWRITE_MODE).equals(Optional.of(mode));
   }
 

@@ -1,0 +1,162 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.TableExistsException;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** CREATE and REPLACE TABLE. */
+class TableDefinitionTest extends SparkFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      t (id INT) PARTITIONED BY (bucket(4, id)) | Cannot partition by
+      t (id INT) CLUSTER BY (id) | Cannot partition by
+      t (v VARIANT) | does not support the type VARIANT
+      t (s STRING COLLATE UTF8_LCASE) | does not support the type
+      t (id INT) DEFAULT COLLATION UTF8_LCASE | DEFAULT COLLATION
+      t (n TINYINT) | use INT for TINYINT
+      t (s ARRAY<VARCHAR(3)>) | STRING for CHAR and VARCHAR
+      t (s CHAR(3)) | STRING for CHAR and VARCHAR
+      t (id INT DEFAULT 1) | default value
+      t (id INT, n INT GENERATED ALWAYS AS (id + 1)) | generated columns
+      t (id BIGINT GENERATED ALWAYS AS IDENTITY) | identity column
+      t (id INT CHECK (id > 0)) | onstraint
+      t (id INT PRIMARY KEY) | onstraint
+      t (id INT) LOCATION '/elsewhere' | LOCATION
+      t (id INT) USING delta | USING delta
+      t (id INT) STORED AS orc | STORED AS
+      t (id INT) OPTIONS (password 'x') | OPTIONS
+      t (id INT) TBLPROPERTIES ('delta.appendOnly' = 'true') | expected false
+      t TBLPROPERTIES ('write.wap.enabled' = 'true') AS SELECT 1 id | write.wap.enabled
+      lake.other.t (id INT) | SCHEMA_NOT_FOUND
+      """)
+  void refusesWhatATableWouldNotKeep(String definition, String expectedMessage) {
+    assertThatThrownBy(() -> runSql("CREATE TABLE " + definition))
+        .hasMessageContaining(expectedMessage);
+    assertThat(catalog.listTables()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      ADD COLUMN n SMALLINT | use INT for TINYINT
+      ADD COLUMN n INT DEFAULT 1 | default
+      ALTER COLUMN id SET DEFAULT 1 | efault
+      ADD CONSTRAINT positive CHECK (id > 0) | onstraint
+      SET LOCATION '/elsewhere' | LOCATION
+      DEFAULT COLLATION UTF8_LCASE | DEFAULT COLLATION
+      SET TBLPROPERTIES ('delta.constraints.positive' = 'id > 0') | delta.constraints.positive
+      """)
+  void refusesAChangeThatATableWouldNotKeep(String change, String expectedMessage) {
+    runSql("CREATE TABLE t (id INT)");
+    assertThatThrownBy(() -> runSql("ALTER TABLE t " + change))
+        .hasMessageContaining(expectedMessage);
+    assertThat(getVersion("t")).isEqualTo(1);
+  }
+
+  @Test
+  void runsTheOutputOfShowCreateTable() {
+    runSql(
+        "CREATE TABLE t (id INT NOT NULL COMMENT 'key', p STRING) PARTITIONED BY (p) TBLPROPERTIES ('delta.deletedFileRetentionDuration' = 'interval 30 days')");
+    TableDefinition expected = catalog.loadTable("t").getDefinition();
+    runSql("DROP TABLE t", queryRows("SHOW CREATE TABLE t").get(0));
+    assertThat(catalog.loadTable("t").getDefinition()).isEqualTo(expected);
+    assertThat(TableProperties.findRetention(expected.toProto())).contains(Duration.ofDays(30));
+  }
+
+  @Test
+  void createsATableOnlyTogetherWithItsRows() {
+    String query = " AS SELECT run_hook(id) id FROM range(1)";
+    registerHook(runConcurrently("CREATE TABLE t AS SELECT 7L id"));
+    assertThatThrownBy(() -> runSql("CREATE OR REPLACE TABLE t" + query))
+        .isInstanceOf(TableExistsException.class);
+    registerHook(runConcurrently("CREATE TABLE u AS SELECT 7L id"));
+    runSql("CREATE TABLE IF NOT EXISTS u" + query);
+    assertThat(queryRows("TABLE t UNION ALL TABLE u")).containsExactly("7", "7");
+  }
+
+  @Test
+  void keepsTheHistoryIfAReplacementHasTheSameColumns() {
+    runSql(
+        "CREATE TABLE t TBLPROPERTIES (a = '1') AS SELECT 1 id",
+        "REPLACE TABLE t TBLPROPERTIES (b = '2') AS SELECT 2 id");
+    assertThat(getVersion("t")).isEqualTo(3);
+    assertThat(queryRows("SHOW TBLPROPERTIES t")).containsExactly("a,1", "b,2");
+    assertThat(queryRows("SELECT * FROM t VERSION AS OF 2")).containsExactly("1");
+  }
+
+  @Test
+  void replacesColumnsAndPartitioningAtomically() {
+    runSql("CREATE TABLE t TBLPROPERTIES (retention = '30d') AS SELECT 1L id");
+    String replace =
+        "REPLACE TABLE t USING tablelog PARTITIONED BY (p) AS SELECT run_hook(id) id, 'a' p FROM t";
+    registerHook(runConcurrently("INSERT INTO t VALUES (2)"));
+    assertThatThrownBy(() -> runSql(replace)).isInstanceOf(CommitConflictException.class);
+    runSql(replace);
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1,a", "2,a");
+
+    runSql("REPLACE TABLE t (name STRING NOT NULL)");
+    assertThat(spark.table("t").schema().toDDL()).isEqualTo("name STRING NOT NULL");
+    assertThat(queryRows("SHOW TBLPROPERTIES t")).containsExactly("retention,30d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2 id", "2 renamed"})
+  void skipsTheRerunOfAnEarlierReplacement(String latestColumn) {
+    runSql("SET spark.tablelog.writerId=job");
+    List<String> columns = List.of("1 id", "'a' name", latestColumn);
+    for (int batch : new int[] {0, 1, 2, 0}) {
+      runSql(
+          "SET spark.tablelog.batchNumber=" + batch,
+          "CREATE OR REPLACE TABLE t AS SELECT " + columns.get(batch));
+    }
+    assertThat(queryRows("TABLE t")).containsExactly("2");
+  }
+
+  @Test
+  void appendsOnceIfTheFirstRunCreatedTheTable() {
+    var writer =
+        spark.range(1).write().mode("append").option("txnAppId", "job").option("txnVersion", 0);
+    writer.saveAsTable("t");
+    writer.saveAsTable("t");
+    assertThat(queryRows("TABLE t")).containsExactly("0");
+    runSql("DROP TABLE t");
+    assertThatThrownBy(() -> writer.saveAsTable("t"))
+        .hasMessageContaining("has since been dropped");
+  }
+
+  @Test
+  void keepsTheDefinitionInSaveAsTableUnlessAnOptionChangesIt() {
+    runSql("CREATE TABLE t PARTITIONED BY (p) AS SELECT 1L id, 'a' p");
+    spark.sql("SELECT 'b' p, 2 id").write().mode("overwrite").saveAsTable("t");
+    assertThat(queryRows("TABLE t")).containsExactly("2,b");
+
+    var writer = spark.sql("SELECT 3 n").write().format("tablelog").mode("overwrite");
+    assertThatThrownBy(() -> writer.saveAsTable("t")).hasMessageContaining("overwriteSchema=true");
+    writer.option("mergeSchema", true).saveAsTable("t");
+    assertThat(queryRows("TABLE t")).containsExactly("null,null,3");
+    runSql("SET spark.sql.sources.partitionOverwriteMode=dynamic");
+    assertThatThrownBy(() -> writer.saveAsTable("t")).hasMessageContaining("static or dynamic");
+    writer
+        .option("overwriteSchema", true)
+        .option("partitionOverwriteMode", "static")
+        .saveAsTable("t");
+    assertThat(queryRows("TABLE t")).containsExactly("3");
+  }
+}
