@@ -14,6 +14,8 @@
   <description>The Spark connector.</description>
 
   <properties>
+    <spark.hadoop.version>3.4.2</spark.hadoop.version>
+    <spark.parquet.version>1.16.0</spark.parquet.version>
     <argLine>-Xmx2g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.lang.invoke=ALL-UNNAMED --add-opens=java.base/java.net=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/java.util=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</argLine>
   </properties>
 
@@ -23,25 +25,25 @@
       <dependency>
         <groupId>org.apache.hadoop</groupId>
         <artifactId>hadoop-client-api</artifactId>
-        <version>3.4.2</version>
+        <version>${spark.hadoop.version}</version>
         <scope>provided</scope>
       </dependency>
       <dependency>
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-hadoop</artifactId>
-        <version>1.16.0</version>
+        <version>${spark.parquet.version}</version>
         <scope>provided</scope>
       </dependency>
       <dependency>
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-column</artifactId>
-        <version>1.16.0</version>
+        <version>${spark.parquet.version}</version>
         <scope>provided</scope>
       </dependency>
       <dependency>
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-format-structures</artifactId>
-        <version>1.16.0</version>
+        <version>${spark.parquet.version}</version>
         <scope>provided</scope>
       </dependency>
     </dependencies>
@@ -124,4 +126,35 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Runs the classes and the jar of an earlier build on Spark 4.2, without compiling them again. -->
+    <profile>
+      <id>spark-4.2</id>
+      <properties>
+        <spark.version>4.2.0</spark.version>
+        <spark.hadoop.version>3.5.0</spark.hadoop.version>
+        <spark.parquet.version>1.17.0</spark.parquet.version>
+        <failIfNoTests>true</failIfNoTests>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <!-- With this, -DskipTests skips only the other modules' tests. -->
+              <skipTests>false</skipTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -41,7 +42,7 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
     // Spark plans saveAsTable as CREATE OR REPLACE TABLE AS SELECT, always with a provider.
     this.maybeSaveAsTable =
         info.properties().containsKey(TableCatalog.PROP_PROVIDER)
-            && statement.origin().sqlText().isEmpty();
+            && ((V2CreateTablePlan) statement).name().origin().sqlText().isEmpty();
   }
 
   @Override
@@ -69,7 +70,9 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
   }
 
   private Optional<TablelogTable> findOverwrittenTable(Map<String, String> rawOptions) {
-    if (target.replaced().isEmpty()) {
+    // The batch of a creation may belong to an earlier table of this name.
+    if (target.replaced().isEmpty()
+        || new CreationWrite(target, rawOptions).planRerun().isPresent()) {
       return Optional.empty();
     }
     TablelogTable existing = new TablelogTable(name, target.replaced().get());
@@ -89,7 +92,8 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
                 SchemaEvolution.findChanges(definition.getSchema(), info.schema()));
       } else if (!options.overwritesPart()) {
         checkArgument(
-            info.columns().length == existing.columns().length,
+            TableDefinitions.hasCompatibleColumns(
+                definition.getSchema(), target.definition().getSchema()),
             "The write does not have the columns of table %s %s; set mergeSchema=true or overwriteSchema=true",
             name,
             definition);

@@ -134,6 +134,26 @@ final class TableDefinitions {
         && hasSamePartitioning(existing, replacement);
   }
 
+  /**
+   * Returns whether {@code input} has exactly the columns of {@code table}, in any order and
+   * possibly narrower.
+   */
+  static boolean hasCompatibleColumns(Schema table, Schema input) {
+    return table.getFields().size() == input.getFields().size()
+        && input.getFields().stream()
+            .allMatch(
+                field ->
+                    table
+                        .findField(field.name())
+                        .map(Field::type)
+                        .filter(
+                            type ->
+                                field.type().canWidenTo(type)
+                                    || SparkSchemas.toSparkType(field.type())
+                                        .sameType(SparkSchemas.toSparkType(type)))
+                        .isPresent());
+  }
+
   static boolean hasSamePartitioning(TableDefinition existing, TableDefinition replacement) {
     return Lists.transform(existing.getPartitionFields(), Field::name)
         .equals(Lists.transform(replacement.getPartitionFields(), Field::name));

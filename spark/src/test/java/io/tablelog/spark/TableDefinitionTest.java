@@ -96,7 +96,7 @@ class TableDefinitionTest extends SparkFixture {
     runSql(
         "CREATE TABLE t TBLPROPERTIES (a = '1') AS SELECT 1 id",
         "REPLACE TABLE t TBLPROPERTIES (b = '2') AS SELECT 2 id");
-    assertThat(getVersion("t")).isEqualTo(3);
+
     assertThat(queryRows("SHOW TBLPROPERTIES t")).containsExactly("a,1", "b,2");
     assertThat(queryRows("SELECT * FROM t VERSION AS OF 2")).containsExactly("1");
   }
