@@ -57,6 +57,12 @@ final class TableDefinitions {
         Arrays.toString(info.constraints()));
     Schema schema = SparkSchemas.fromSparkSchema(info.schema());
     for (Column column : info.columns()) {
+      checkArgument(
+          column.defaultValue() == null
+              && column.generationExpression() == null
+              && column.identityColumnSpec() == null,
+          "Column %s cannot have a default or generated value",
+          column.name());
       if (column.comment() != null) {
         properties.put(COMMENT_PREFIX + schema.getField(column.name()).id(), column.comment());
       }

@@ -168,4 +168,16 @@ class RowChangeTest extends SparkFixture {
         .isInstanceOf(CommitConflictException.class);
     assertCounts(9, 0);
   }
+
+  @Test
+  void neverCopiesARowForEachOfItsMatches() {
+    String merge =
+        "MERGE INTO t USING (SELECT 1 id FROM range(%d)) s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE";
+    assertThatThrownBy(() -> runSql(merge.formatted(3)))
+        .hasStackTraceContaining("MERGE_CARDINALITY_VIOLATION");
+    assertThatThrownBy(() -> createSessionWithoutExtension().sql(merge.formatted(3)))
+        .hasMessageContaining("requires a MATCHED clause");
+    runSql(merge.formatted(1));
+    assertCounts(1, 0);
+  }
 }

@@ -1,7 +1,5 @@
 package io.tablelog.spark.convert;
 
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Strategy;
-
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Schema;

@@ -12,6 +12,7 @@ final class SessionRules {
     extensions.injectHintResolutionRule(session -> new CheckStatements());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
     extensions.injectHintResolutionRule(session -> new EvolveSchemas());
+    extensions.injectHintResolutionRule(session -> new CheckMergeCardinality());
     extensions.injectPostHocResolutionRule(session -> new MaterializeSources());
     extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());
   }

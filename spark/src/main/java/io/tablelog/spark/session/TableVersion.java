@@ -20,7 +20,7 @@ public record TableVersion(
     StorageAccess storage,
     boolean timeTravel,
     List<SchemaChange> pendingChanges) {
-  TableVersion(Table table, Snapshot snapshot, StorageAccess storage, boolean timeTravel) {
+  public TableVersion(Table table, Snapshot snapshot, StorageAccess storage, boolean timeTravel) {
     this(table, snapshot, storage, timeTravel, List.of());
   }
 

@@ -1,7 +1,5 @@
 package io.tablelog.spark.write;
 
-import io.tablelog.client.Table;
-
 import io.tablelog.client.Committed;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
+import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.NamedReference;
@@ -83,6 +84,7 @@ public final class CopyOnWriteOperation implements RowLevelOperation {
                 .analyzed()
                 .find(ReplaceData.class::isInstance)
                 .get();
+    checkCardinalityIsVerified(statement);
     if (!statement.groupFilterCondition().forall(RepeatableQueries::hasOnlyRepeatableSubqueries)) {
       // Spark plans such an UPDATE as the union of its matching and its other rows.
       checkArgument(
@@ -98,6 +100,17 @@ public final class CopyOnWriteOperation implements RowLevelOperation {
           }
           return BoxedUnit.UNIT;
         });
+  }
+
+  /** Refuses a MERGE that would copy a target row once for each matching source row. */
+  private static void checkCardinalityIsVerified(ReplaceData statement) {
+    checkArgument(
+        !statement.exists(
+            node ->
+                node instanceof MergeRows merge
+                    && !merge.checkCardinality()
+                    && merge.matchedInstructions().head() instanceof MergeRows.Keep),
+        "Unless Spark starts with the connector's jar, a MERGE with NOT MATCHED BY SOURCE requires a MATCHED clause; add WHEN MATCHED AND false THEN DELETE");
   }
 
   @Override
