@@ -84,7 +84,8 @@ public final class Catalog implements AutoCloseable {
 
   /**
    * Returns the original commit if a {@link TableCreation} of {@code name} has committed {@code
-   * batch}, even if that table has since been dropped or replaced.
+   * batch}, even if that table has since been dropped or replaced. Also finds any other commit of
+   * the current table, or of a retained table that it replaced.
    *
    * @param operation as in {@link TableWrite#setOperation}; a creation's default is "create"
    * @throws BatchReusedException if the batch is committed with another operation or source id

@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
@@ -65,17 +64,9 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, HandleService ser
 
   CompletableFuture<Optional<Committed>> findCreation(BatchId batch, String operation) {
     return Failures.callTranslated(
-            () ->
-                service
-                    .readSnapshot(
-                        ReadRequest.newBuilder()
-                            .setTable(TableNames.validateName(name))
-                            .setBatch(batch.toKey(TableSession.NO_INCARNATION))
-                            .build())
-                    .thenCompose(
-                        response ->
-                            BatchHistory.findDuplicate(service, name, response, batch, operation)))
-        .thenApply(duplicate -> duplicate.map(TableCreation::includeFiles));
+        () ->
+            new CreationLookup(service, TableNames.validateName(name), batch, operation)
+                .findDuplicate());
   }
 
   private CompletableFuture<ReadResponse> checkHead(Mode mode) {

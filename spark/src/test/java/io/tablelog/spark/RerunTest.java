@@ -87,6 +87,21 @@ class RerunTest extends SparkFixture {
   }
 
   @Test
+  void recognizesRerunOfReplaceAfterColumnsChanged() {
+    String replace = "CREATE OR REPLACE TABLE t AS SELECT 1L AS id";
+    runBatch(1, replace);
+    runBatch(2, "INSERT INTO t VALUES (2)");
+    runSql("ALTER TABLE t ADD COLUMN tag STRING");
+    runBatch(1, replace);
+    assertThat(queryRows("SELECT * FROM t")).containsExactlyInAnyOrder("1,null", "2,null");
+
+    runBatch(3, "REPLACE TABLE t AS SELECT 'a' AS name");
+    runBatch(1, replace);
+    assertLastCommit(2, true);
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("a");
+  }
+
+  @Test
   void keepsLaterAppendsWhenReplaceIsRerun() {
     for (String table : List.of("t", "created")) {
       String replace = "CREATE OR REPLACE TABLE " + table + " AS SELECT 1L AS id";
