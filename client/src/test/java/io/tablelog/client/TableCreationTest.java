@@ -25,7 +25,7 @@ class TableCreationTest extends DirectModeFixture {
   @Test
   void createsTheTableOnlyWithItsFiles() {
     try (TableCreation creation = catalog.beginCreate("copy", TestFiles.DEFINITION)) {
-      List<DataFile> files = addFiles(creation, "a", 5000);
+      List<DataFile> files = addFiles(creation, "a", 30_000);
       assertThat(catalog.listTables()).containsExactly("tags");
 
       assertThat(creation.commitBatch(BATCH)).isEqualTo(new Committed(2, false));

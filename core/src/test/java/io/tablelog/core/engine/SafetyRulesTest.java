@@ -3,12 +3,15 @@ package io.tablelog.core.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.DropTable;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
@@ -33,10 +36,12 @@ import io.tablelog.core.state.TableState;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends the engine requests that a correct, up-to-date client or cleaner never sends. */
+@Timeout(120)
 class SafetyRulesTest {
   private final TestTable table = new TestTable();
 
@@ -85,7 +90,7 @@ class SafetyRulesTest {
   }
 
   @Test
-  void expiresOnlyAMarkedLease() {
+  void expiresOnlyAMarkedLeaseThatWasNotRenewed() {
     LogRecord.Builder expiry =
         LogRecord.newBuilder()
             .setCloseLease(
@@ -94,6 +99,11 @@ class SafetyRulesTest {
         LogRecord.newBuilder().setMarkLease(MarkLease.newBuilder().setLeaseId(table.leaseId));
 
     assertThat(commitRecord(expiry).hasRefusal()).isTrue();
+    appendFile();
+    assertThat(commitRecord(mark).hasRefusal()).isTrue();
+
+    mark.getMarkLeaseBuilder().setRenewalCount(1);
+    expiry.getCloseLeaseBuilder().setExpiredRenewalCount(1);
     assertThat(commitRecord(mark).hasAccepted()).isTrue();
     assertThat(commitRecord(expiry).hasAccepted()).isTrue();
   }
@@ -101,15 +111,7 @@ class SafetyRulesTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 99})
   void rejectsACheckpointOutsideTheLog(long sequence) {
-    LogRecord.Builder record = LogRecord.newBuilder();
-    record
-        .getPublishCheckpointBuilder()
-        .getCheckpointBuilder()
-        .setSequence(sequence)
-        .getManifestBuilder()
-        .setKey(table.allocateUpload().createMetadataKey("manifest"));
-
-    assertRejected(record, "A checkpoint needs a sequence");
+    assertRejected(createPublication(sequence), "A checkpoint needs a sequence");
   }
 
   @Test
@@ -221,7 +223,7 @@ class SafetyRulesTest {
 
   /** The larger count makes the entries stage their file lists. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 5000})
+  @ValueSource(ints = {1, 30_000})
   void conflictsWithARemovalOrRestoreOfTheSameFile(int fileCount) {
     List<DataFile> files = table.createFiles(1, fileCount);
     table.commitRequest(table.createAppend("writer", 1, files));
@@ -264,6 +266,119 @@ class SafetyRulesTest {
         .hasMessageContaining("state digest");
     assertThatThrownBy(() -> replayFirstObject(wrongVersion))
         .hasMessageContaining("version=2 follows version=0");
+  }
+
+  @Test
+  void refusesRecordsOfADroppedIncarnation() {
+    CommitRequest.Builder drop = table.createAppend("drop", 1, List.of());
+    drop.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
+    assertThat(table.commitRequest(createCreate(1)).getRefusal().getReason())
+        .isEqualTo(Refusal.Reason.TABLE_EXISTS);
+    table.commitRequest(drop);
+
+    assertThat(
+            List.of(
+                table.commitRequest(table.createAppend("writer", 1, List.of())),
+                commitRecord(
+                    LogRecord.newBuilder()
+                        .setOpenLease(
+                            OpenLease.newBuilder().setTimeoutMs(1000).setIncarnation(1)))))
+        .extracting(response -> response.getRefusal().getReason())
+        .containsOnly(Refusal.Reason.TABLE_DROPPED);
+    assertThat(table.commitRequest(createCreate(0)).getRefusal().getReason())
+        .isEqualTo(Refusal.Reason.TABLE_EXISTS);
+    assertThat(table.commitRequest(createCreate(1)).hasAccepted()).isTrue();
+    assertThat(
+            table
+                .commitRequest(table.createAppend("writer", 1, List.of()))
+                .getRefusal()
+                .getReason())
+        .isEqualTo(Refusal.Reason.TABLE_DROPPED);
+  }
+
+  @Test
+  void rejectsAnEntryWhoseStagedListIsUnreadable() {
+    CommitRequest.Builder append = table.createAppend("writer", 1, table.createFiles(1, 30_000));
+    append
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .getAddedBuilder()
+        .getPartsBuilder(0)
+        .setKey(table.allocateUpload().createMetadataKey("absent"));
+
+    assertRejected(append, "unreadable");
+  }
+
+  @Test
+  void refusesACheckpointThatBuildsOnASupersededOne() {
+    table.engine.writeCheckpoint().join();
+
+    assertThat(
+            commitRecord(createPublication(table.engine.confirmHead().join().getSequence()))
+                .getRefusal()
+                .getReason())
+        .isEqualTo(Refusal.Reason.SUPERSEDED);
+  }
+
+  @Test
+  void findsABatchInACheckpointThatAnotherProcessWrote() {
+    table.commitRequest(table.createAppend("writer", 1, List.of()));
+    table.engine.writeCheckpoint().join();
+    table.commitRequest(table.createAppend("writer", 2, List.of()));
+    TableEngine other = table.startEngine("");
+    other.submitCommit(table.createAppend("writer", 3, List.of()).build()).join();
+    other.writeCheckpoint().join();
+    table.engine.confirmHead().join();
+    while (!table.engine.findState().orElseThrow().hasCurrentBase()) {
+      Thread.onSpinWait();
+    }
+
+    assertThat(
+            table
+                .commitRequest(table.createAppend("writer", 3, List.of()))
+                .getAccepted()
+                .getDuplicate())
+        .isTrue();
+  }
+
+  @Test
+  void catchesUpToTheVersionThatAStaleReadRequires() {
+    table.startEngine("").submitCommit(table.createAppend("writer", 1, List.of()).build()).join();
+    ReadRequest request =
+        ReadRequest.newBuilder().setMaxStalenessMs(3_600_000).setMinimumVersion(2).build();
+
+    assertThat(table.engine.readSnapshot(request).join().getVersion()).isEqualTo(2);
+    assertThatThrownBy(
+            () ->
+                table
+                    .engine
+                    .readSnapshot(
+                        request.toBuilder().setResumeToken(ByteString.copyFromUtf8("page")).build())
+                    .join())
+        .hasMessageContaining("requires the version");
+  }
+
+  private CommitRequest.Builder createCreate(long droppedIncarnation) {
+    CommitRequest.Builder request = table.createAppend("other-creator", 1, List.of());
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .setCreate(TestTable.DEFINITION.toProto())
+        .getBatchBuilder()
+        .setIncarnation(droppedIncarnation);
+    return request;
+  }
+
+  private LogRecord.Builder createPublication(long sequence) {
+    LogRecord.Builder record = LogRecord.newBuilder();
+    record
+        .getPublishCheckpointBuilder()
+        .getCheckpointBuilder()
+        .setSequence(sequence)
+        .getManifestBuilder()
+        .setKey(table.allocateUpload().createMetadataKey("manifest"));
+    return record;
   }
 
   private static ControlState replayFirstObject(LogObject.Builder object) {
@@ -315,6 +430,7 @@ class SafetyRulesTest {
   }
 
   /** Appends a file, and returns the position of its version. */
+  @CanIgnoreReturnValue
   private Retention appendFile() {
     table.commitRequest(table.createAppend("writer", table.getVersion(), table.createFiles(1, 1)));
     TableState head = table.engine.confirmHead().join();
