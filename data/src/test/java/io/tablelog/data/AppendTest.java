@@ -30,6 +30,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +82,26 @@ class AppendTest extends WarehouseTest {
     List<List<Object>> rows = queryRows("SELECT * FROM t ORDER BY l DESC");
     assertThat(rows.get(0).toArray()).containsExactly(createFullRow().toArray());
     assertThat(rows.get(1)).isEqualTo(nullRow);
+  }
+
+  @Test
+  void returnsEveryTypeInsideStructAsWritten() {
+    Table table = createTable("v struct<" + ALL_TYPES + ">, w map<binary, list<double>>");
+    Map<String, Object> members = new LinkedHashMap<>();
+    table
+        .getDefinition()
+        .getSchema()
+        .getField("v")
+        .type()
+        .getChildren()
+        .forEach(member -> members.put(member.name(), createFullRow().get(members.size())));
+    List<Double> extremes =
+        List.of(Double.NaN, Double.NEGATIVE_INFINITY, Double.MIN_VALUE, Double.MAX_VALUE);
+    appendRows(table, List.of(members, Map.of(new byte[] {0, -1}, extremes)));
+
+    assertThat(queryRows("SELECT v.* FROM t").get(0).toArray())
+        .containsExactly(createFullRow().toArray());
+    assertThat(queryRows("SELECT w[from_hex('00ff')] FROM t")).containsExactly(List.of(extremes));
   }
 
   @Test

@@ -14,11 +14,15 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +31,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How jobs treat their input as a whole. */
 class InputRowsTest extends WarehouseTest {
@@ -128,6 +135,43 @@ class InputRowsTest extends WarehouseTest {
         .overwriteRows(table, RowSource.ofRows(rows), "tag = repeat('x', length(tag))")
         .commitWithoutBatchId();
     assertThat(listFiles(table)).hasSize(14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-290_000, -1, 0, 290_000})
+  void keepsExtremeYearsAtAnyDepth(int year) {
+    Table table =
+        createTable(
+            "a timestamp_ntz, b list<timestamp_ntz>, c timestamp, d list<timestamp>, e list<date>");
+    LocalDateTime time = LocalDateTime.of(year, 3, 1, 0, 0, 0, 1000);
+    appendRows(
+        table, List.of(time, List.of(time), time, List.of(time), List.of(time.toLocalDate())));
+    assertThat(
+            queryRows(
+                    "SELECT epoch_us(a), epoch_us(b[1]), epoch_us(c), epoch_us(d[1]), epoch_us(e[1]) + 1 FROM t")
+                .get(0))
+        .containsOnly(time.toEpochSecond(ZoneOffset.UTC) * 1_000_000 + 1);
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void appendsResultOfQueryOnSameEngine() {
+    Table table = createTable("id bigint");
+    try (QueryResult result = engine.runQuery(catalog, "FROM range(100000)")) {
+      engine.appendRows(table, RowSource.ofRows(result)).commitWithoutBatchId();
+    }
+    assertThat(queryRows("SELECT count(DISTINCT id) FROM t")).containsExactly(List.of(100_000L));
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stopsReadingWhenDatabaseFails() {
+    engine.close();
+    engine = configureEngine().setMemoryLimit(2 << 20).build();
+    RowSource endless =
+        RowSource.ofRows(Collections.nCopies(Integer.MAX_VALUE, List.of("x".repeat(4 << 20))));
+    assertThatThrownBy(engine.appendRows(createTable("a string"), endless)::commitWithoutBatchId)
+        .hasMessageContaining("memory limit");
   }
 
   @Test

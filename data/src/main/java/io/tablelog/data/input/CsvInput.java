@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSV file with a header. The field of a nested column holds JSON. */
 record CsvInput(Path path, Schema schema, InputOptions options) implements Input.Rows {
-  /** A field of a scalar column, in contrast to a string inside the JSON of a nested one. */
-  private record ScalarField(String text) {}
-
   @Override
   public String getName() {
     return path.toString();
@@ -36,7 +33,12 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
     CsvHeader header = CsvHeader.readHeader(text, columns, options);
     int[] indexes = matchColumns(header, columns);
     Columns present = columns.requireColumns(indexes);
-    RowConverter converter = createConverter(header);
+    TextParser fields = new TextParser(options, chooseNumberSyntax(header));
+    RowConverter converter =
+        new RowConverter(
+            schema,
+            (type, field) -> fields.parseText(type, (String) field),
+            new JsonValues(options));
     Iterator<CsvRecord> records =
         Iterators.filter(
             header.dialect().readRecords(text, header.lineNumber()),
@@ -64,17 +66,6 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
               .formatted(header.lineNumber(), e.getMessage()),
           e);
     }
-  }
-
-  private RowConverter createConverter(CsvHeader header) {
-    TextParser fields = new TextParser(options, chooseNumberSyntax(header));
-    JsonValues json = new JsonValues(options);
-    return new RowConverter(
-        schema,
-        (type, value) ->
-            value instanceof ScalarField field
-                ? fields.parseText(type, field.text())
-                : json.convertScalar(type, value));
   }
 
   private NumberSyntax chooseNumberSyntax(CsvHeader header) {
@@ -135,7 +126,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
       return null;
     }
     try {
-      return column.type().isNested() ? JsonValues.parseJson(field) : new ScalarField(field);
+      return column.type().isNested() ? JsonValues.parseJson(field) : field;
     } catch (IllegalArgumentException e) {
       throw new InvalidValueException(column, e);
     }

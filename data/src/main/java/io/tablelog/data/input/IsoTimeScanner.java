@@ -9,8 +9,8 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.Temporal;
 
 /**
- * Scans {@code YYYY-M-D[(T| )h:mm[:ss[.f]][Z| UTC|+hh[[:]mm]]]}, with '-' or '/' in the date. A
- * {@code DateTimeFormatter} would take longer than the rest of a row; see journal/text-input.md.
+ * Scans {@code YYYY-M-D[(T| )h:mm[:ss[.f]][Z| UTC|+hh[[:]mm]]]}, with '-' or '/' in the date.
+ * Unlike a {@code DateTimeFormatter}, it allocates no map of fields for each value.
  */
 final class IsoTimeScanner {
   private static final int NANO_DIGIT_COUNT = 9;

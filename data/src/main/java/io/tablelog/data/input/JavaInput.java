@@ -6,10 +6,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
+import io.tablelog.jobs.parquet.ValueRules;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows)
     implements Input.Rows {
   private static final TextParser TEXT = new TextParser(InputOptions.DEFAULT, NumberSyntax.JSON);
-  private static final int MAX_YEAR = 9999;
 
   @Override
   public String getName() {
@@ -64,14 +60,9 @@ record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows
     if (type.isFloatingPoint() && object instanceof Number number) {
       return convertFloatingPoint(type, number);
     }
-    Object value = Value.of(type, object).toObject(type);
-    if ((value instanceof Instant instant ? instant.atOffset(ZoneOffset.UTC) : value)
-        instanceof TemporalAccessor time) {
-      int year = time.get(ChronoField.YEAR);
-      checkArgument(
-          year >= 0 && year <= MAX_YEAR, "the year of %s is not between 0 and %s", value, MAX_YEAR);
-    }
-    return value;
+    Value value = Value.of(type, object);
+    ValueRules.checkValue(type, value);
+    return value.toObject(type);
   }
 
   private static @Nullable Object convertFloatingPoint(Type type, Number number) {

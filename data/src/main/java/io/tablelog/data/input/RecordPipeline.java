@@ -28,7 +28,7 @@ final class RecordPipeline<R extends RecordPipeline.TextRecord, T> {
   private static final int BATCH_COUNT = 16;
 
   /** The characters of a batch's records plus the values of its rows. */
-  private static final int BATCH_WEIGHT = 1 << 15;
+  private static final int BATCH_WEIGHT = 1 << 17;
 
   /** Batches of long records exceed their weight, and reading ahead then stops at this total. */
   private static final int MAX_PENDING_WEIGHT = 4 << 20;

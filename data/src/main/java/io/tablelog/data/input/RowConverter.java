@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowConverter {
   private final List<Field> columns;
-  private final ScalarConverter scalars;
+  private final ScalarConverter columnScalars;
+  private final ScalarConverter nestedScalars;
   private final Map<Integer, FieldIndex> membersByStructId = new HashMap<>();
 
   /** Converts a value to a scalar type, or throws {@link IllegalArgumentException}. */
@@ -36,8 +37,13 @@ final class RowConverter {
   }
 
   RowConverter(Schema schema, ScalarConverter scalars) {
+    this(schema, scalars, scalars);
+  }
+
+  RowConverter(Schema schema, ScalarConverter columnScalars, ScalarConverter nestedScalars) {
     this.columns = schema.getFields();
-    this.scalars = scalars;
+    this.columnScalars = columnScalars;
+    this.nestedScalars = nestedScalars;
     for (Field field : schema.getFieldsById().values()) {
       if (field.type() instanceof StructType struct) {
         membersByStructId.put(field.id(), new FieldIndex(struct.fields()));
@@ -49,16 +55,18 @@ final class RowConverter {
    * Replaces each value of {@code row} with the form that {@link Input.Rows#readRows} describes.
    */
   void convertRow(@Nullable Object[] row) {
-    convertValues(columns, row);
+    convertValues(columns, row, columnScalars);
   }
 
-  private void convertValues(List<Field> fields, @Nullable Object[] values) {
+  private void convertValues(
+      List<Field> fields, @Nullable Object[] values, ScalarConverter scalars) {
     for (int index = 0; index < values.length; index++) {
-      values[index] = convertValue(fields.get(index), values[index]);
+      values[index] = convertValue(fields.get(index), values[index], scalars);
     }
   }
 
-  private @Nullable Object convertValue(Field field, @Nullable Object value) {
+  private @Nullable Object convertValue(
+      Field field, @Nullable Object value, ScalarConverter scalars) {
     try {
       Object converted = null;
       if (value != null) {
@@ -80,7 +88,8 @@ final class RowConverter {
     Type type = field.type();
     if (type instanceof ListType list && value instanceof Collection<?> elements) {
       List<@Nullable Object> converted = new ArrayList<>(elements.size());
-      elements.forEach(element -> converted.add(convertValue(list.element(), element)));
+      elements.forEach(
+          element -> converted.add(convertValue(list.element(), element, nestedScalars)));
       return converted;
     }
     if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
@@ -90,7 +99,7 @@ final class RowConverter {
       FieldIndex index = requireNonNull(membersByStructId.get(field.id()));
       @Nullable Object[] values =
           index.arrangeValues(index.getIndexes(members.keySet()), members.values());
-      convertValues(struct.fields(), values);
+      convertValues(struct.fields(), values, nestedScalars);
       return Arrays.asList(values);
     }
     throw InvalidValueException.createMismatch(
@@ -103,12 +112,12 @@ final class RowConverter {
     Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
     Set<Value> keys = new HashSet<>();
     for (Map.Entry<?, ?> entry : entries.entrySet()) {
-      Object key = requireNonNull(convertValue(type.key(), entry.getKey()));
+      Object key = requireNonNull(convertValue(type.key(), entry.getKey(), nestedScalars));
       checkArgument(
           keys.add(Value.of(type.key().type(), key)),
           "the key '%s' equals an earlier key",
           entry.getKey());
-      converted.put(key, convertValue(type.value(), entry.getValue()));
+      converted.put(key, convertValue(type.value(), entry.getValue(), nestedScalars));
     }
     return converted;
   }

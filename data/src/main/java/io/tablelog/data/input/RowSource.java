@@ -50,7 +50,8 @@ public final class RowSource {
   public static RowSource ofRows(List<String> columnNames, Iterable<? extends List<?>> rows) {
     List<String> names = List.copyOf(columnNames);
     checkArgument(!names.isEmpty(), "columnNames is empty");
-    return ofJavaRows(schema -> names, rows);
+    return ofJavaRows(
+        schema -> names.stream().map(name -> schema.getField(name).name()).toList(), rows);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class StagingTable {
   private static final String NAME = "tablelog input";
 
+  /** The appender buffers 2,048 rows of any size, outside DuckDB's memory limit. */
+  private static final long MAX_BUFFERED_BYTE_COUNT = 16 << 20;
+
   private final Session session;
   private final List<Field> fields;
   private long rowCount;
+  private long bufferedByteCount;
 
   StagingTable(Session session, Schema schema) {
     this.session = session;
@@ -69,12 +74,32 @@ final class StagingTable {
       appender.beginRow();
       for (int index = 0; index < row.length; index++) {
         appendValue(appender, fields.get(index).type(), row[index]);
+        bufferedByteCount += estimateByteCount(row[index]);
       }
       appender.endRow();
       rowCount++;
+      if (bufferedByteCount > MAX_BUFFERED_BYTE_COUNT) {
+        appender.flush();
+        bufferedByteCount = 0;
+      }
     } catch (SQLException e) {
       throw Session.translateError(e);
     }
+  }
+
+  private static long estimateByteCount(@Nullable Object value) {
+    if (value instanceof String text) {
+      return Long.BYTES + (long) text.length();
+    }
+    if (value instanceof byte[] bytes) {
+      return Long.BYTES + (long) bytes.length;
+    }
+    if (value instanceof Map<?, ?> entries) {
+      return estimateByteCount(entries.keySet()) + estimateByteCount(entries.values());
+    }
+    return value instanceof Collection<?> elements
+        ? elements.stream().mapToLong(StagingTable::estimateByteCount).sum()
+        : Long.BYTES;
   }
 
   private static void appendValue(DuckDBAppender appender, Type type, @Nullable Object value)
