@@ -98,8 +98,16 @@ public final class SystemScheduler implements Scheduler {
 
   private static ThreadFactory createThreadFactory(String name) {
     return new ThreadFactoryBuilder()
+        .setThreadFactory(SystemScheduler::createThread)
         .setDaemon(true)
         .setNameFormat("tablelog-" + name + "-%d")
         .build();
+  }
+
+  /** A thread would inherit its first caller's class loader, which Flink closes with that job. */
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.setContextClassLoader(SystemScheduler.class.getClassLoader());
+    return thread;
   }
 }
