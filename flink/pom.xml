@@ -15,6 +15,8 @@
 
   <properties>
     <argLine>-Xmx2g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.util=ALL-UNNAMED</argLine>
+    <!-- The shaded jar is compiled against flink.version, and also tested on this version. -->
+    <flink.other.version>1.20.3</flink.other.version>
   </properties>
 
   <dependencies>
@@ -89,12 +91,15 @@
             <configuration>
               <artifactSet>
                 <excludes>
-                  <exclude>io.airlift:*</exclude>
                   <exclude>org.slf4j:*</exclude>
                   <exclude>org.xerial.snappy:*</exclude>
                 </excludes>
               </artifactSet>
               <relocations combine.children="append">
+                <relocation>
+                  <pattern>io.airlift</pattern>
+                  <shadedPattern>io.tablelog.shaded.io.airlift</shadedPattern>
+                </relocation>
                 <relocation>
                   <pattern>org.apache.commons.logging</pattern>
                   <shadedPattern>io.tablelog.shaded.org.apache.commons.logging</shadedPattern>
@@ -144,6 +149,51 @@
                 <exclude>org.locationtech.jts:*</exclude>
                 <exclude>software.amazon.awssdk:*</exclude>
               </classpathDependencyExcludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>test-other-flink-version</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <excludes>
+                <!-- Its savepoint is Flink 2.3's. -->
+                <exclude>StateVersionOneTest</exclude>
+              </excludes>
+              <reportNameSuffix>flink-${flink.other.version}</reportNameSuffix>
+              <systemPropertyVariables>
+                <flink.expected.version>${flink.other.version}</flink.expected.version>
+              </systemPropertyVariables>
+              <classesDirectory>${project.build.directory}/${project.artifactId}.jar</classesDirectory>
+              <classpathDependencyExcludes>
+                <exclude>io.tablelog:*</exclude>
+                <exclude>org.apache.flink:*</exclude>
+                <exclude>com.esotericsoftware:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-clients</artifactId>
+                  <version>${flink.other.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-table-api-java-bridge</artifactId>
+                  <version>${flink.other.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-table-planner-loader</artifactId>
+                  <version>${flink.other.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-table-runtime</artifactId>
+                  <version>${flink.other.version}</version>
+                </dependency>
+              </additionalClasspathDependencies>
             </configuration>
           </execution>
         </executions>

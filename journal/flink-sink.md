@@ -20,3 +20,5 @@ a new lease, which avoids sharing upload numbers with a zombie of itself.
   on the shaded jars.
 - The first writer kept one lease for its whole life. Cleanup deletes nothing under an open lease, so files
   that compaction had replaced would have stayed until the job stopped. Writers now rotate their leases.
+
+The restore checks, the leases and the Flink versions are in [flink-recovery.md](flink-recovery.md).

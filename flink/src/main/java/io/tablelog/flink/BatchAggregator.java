@@ -1,13 +1,17 @@
 package io.tablelog.flink;
 
-import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.jobs.StreamSchemas;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
-import org.apache.flink.core.io.SimpleVersionedSerialization;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.runtime.state.StateSnapshotContext;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
@@ -15,86 +19,101 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableSummary;
 import org.apache.flink.streaming.api.connector.sink2.CommittableWithLineage;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.util.SimpleVersionedListState;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Combines the files of all writers into one batch for each checkpoint.
- *
- * <p>Batch numbers are consecutive, unlike checkpoint ids. So the first new batch of a job that is
- * restored from outdated state always meets a committed batch, and fails before it duplicates rows.
+ * Combines the results of all writers into one batch for each checkpoint. Checks belong here
+ * instead of in the committer: before a checkpoint completes, the sources can still replay its
+ * rows.
  */
 final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<PendingBatch>>
     implements OneInputStreamOperator<
-        CommittableMessage<DataFile>, CommittableMessage<PendingBatch>> {
-  private static final long serialVersionUID = 1;
-  private static final ListStateDescriptor<byte[]> NEXT_BATCH =
-      new ListStateDescriptor<>("tablelog-next-batch", BytePrimitiveArraySerializer.INSTANCE);
+        CommittableMessage<WriteResult>, CommittableMessage<PendingBatch>> {
+  private static final long serialVersionUID = 2;
 
-  private final boolean hasExplicitWriterId;
-  private final ArrayList<DataFile> files = new ArrayList<>();
-  private String writerId;
-  private long batchNumber;
-  private long lastCheckpointId;
+  private final SinkSettings settings;
+  private final UUID sinkId;
+  private transient @Nullable TableClient client;
+  private transient @Nullable BatchSequence batches;
+  private transient long lastCheckpointId;
 
-  BatchAggregator(@Nullable String explicitWriterId) {
-    hasExplicitWriterId = explicitWriterId != null;
-    // The id is part of the job graph, so a failover before the first checkpoint keeps it.
-    writerId = explicitWriterId != null ? explicitWriterId : "flink-" + UUID.randomUUID();
+  BatchAggregator(SinkSettings settings, UUID sinkId) {
+    this.settings = settings;
+    this.sinkId = sinkId;
   }
 
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
     super.initializeState(context);
     lastCheckpointId = context.getRestoredCheckpointId().orElse(0);
-    for (byte[] bytes : context.getOperatorStateStore().getListState(NEXT_BATCH).get()) {
-      PendingBatch next =
-          SimpleVersionedSerialization.readVersionAndDeSerialize(
-              new PendingBatch.Serializer(), bytes);
-      if (!hasExplicitWriterId || next.writerId().equals(writerId)) {
-        writerId = next.writerId();
-        batchNumber = next.batchNumber();
-      }
-    }
+    client = TableClient.openTable(settings, TableConnection.DEFAULT_OWNER);
+    RunId runId = RunId.of(getRuntimeContext().getJobInfo().getJobId(), sinkId);
+    batches =
+        new BatchSequence(
+            new StateRecovery(client.table(), settings, runId)
+                .recoverState(Iterables.getOnlyElement(getStoredState().get(), null)));
   }
 
   @Override
-  public void processElement(StreamRecord<CommittableMessage<DataFile>> record) {
-    if (record.getValue() instanceof CommittableWithLineage<DataFile> message) {
-      files.add(message.getCommittable());
+  public void processElement(StreamRecord<CommittableMessage<WriteResult>> record) {
+    if (record.getValue() instanceof CommittableWithLineage<WriteResult> message) {
+      requireNonNull(batches).addResult(message.getCommittable());
     }
   }
 
-  /** Flink aligns barriers inside a sink, so every writer's files have arrived. */
+  /** Flink aligns barriers inside a sink, so every writer's result has arrived. */
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
-    emitBatch(checkpointId);
+    lastCheckpointId = checkpointId;
+    requireNonNull(batches).finishBatch(false).ifPresent(this::emitBatch);
   }
 
   @Override
   public void finish() {
-    emitBatch(lastCheckpointId + 1);
+    lastCheckpointId++;
+    requireNonNull(batches).finishBatch(true).ifPresent(this::emitBatch);
   }
 
-  private void emitBatch(long checkpointId) {
-    lastCheckpointId = checkpointId;
-    if (!files.isEmpty()) {
-      PendingBatch batch = new PendingBatch(writerId, batchNumber++, FileList.of(files));
-      files.clear();
-      output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0)));
-      output.collect(new StreamRecord<>(new CommittableWithLineage<>(batch, checkpointId, 0)));
+  @SuppressWarnings("deprecation") // Flink 1.20 has no other constructor of CommittableSummary.
+  private void emitBatch(PendingBatch batch) {
+    if (!batch.content().files().isEmpty()) {
+      checkSchema();
+    }
+    output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, lastCheckpointId, 1, 1, 0)));
+    output.collect(new StreamRecord<>(new CommittableWithLineage<>(batch, lastCheckpointId, 0)));
+  }
+
+  private void checkSchema() {
+    Schema current = requireNonNull(client).table().getSnapshot().getDefinition().getSchema();
+    Optional<Field> replaced =
+        StreamSchemas.findReplacedField(settings.definition().getSchema(), current);
+    if (replaced.isPresent()) {
+      throw JobFailures.createPermanentFailure(
+          "Field '%s' of %s was dropped or replaced after the job was submitted. Submit the job again from its latest checkpoint"
+              .formatted(replaced.get().name(), settings.connection()));
     }
   }
 
   @Override
   public void snapshotState(StateSnapshotContext context) throws Exception {
     super.snapshotState(context);
-    PendingBatch next = new PendingBatch(writerId, batchNumber, FileList.EMPTY);
-    getOperatorStateBackend()
-        .getListState(NEXT_BATCH)
-        .update(
-            List.of(
-                SimpleVersionedSerialization.writeVersionAndSerialize(
-                    new PendingBatch.Serializer(), next)));
+    getStoredState().update(List.of(requireNonNull(batches).getState()));
+  }
+
+  private ListState<SinkState> getStoredState() throws Exception {
+    ListStateDescriptor<byte[]> descriptor =
+        new ListStateDescriptor<>("tablelog-next-batch", BytePrimitiveArraySerializer.INSTANCE);
+    return new SimpleVersionedListState<>(
+        getOperatorStateBackend().getListState(descriptor), new SinkState.Serializer());
+  }
+
+  @Override
+  public void close() throws Exception {
+    if (client != null) {
+      client.close();
+    }
+    super.close();
   }
 }

@@ -1,56 +1,59 @@
 package io.tablelog.flink;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.protobuf.ByteString;
 import io.tablelog.client.BatchId;
 import io.tablelog.core.file.FileList;
 import java.io.IOException;
+import java.util.List;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.core.memory.DataInputDeserializer;
 import org.apache.flink.core.memory.DataOutputSerializer;
 
-/** The files of one checkpoint, with the batch id that makes their commit idempotent. */
-record PendingBatch(String writerId, long batchNumber, FileList files) {
+/**
+ * The writers' results of one checkpoint, with the batch id that makes their commit idempotent. A
+ * batch without files only releases leases, and does not consume its number.
+ *
+ * @param tableId empty in state of version 1
+ */
+record PendingBatch(String tableId, BatchId id, WriteResult content) {
   /**
-   * The source id identifies the files. A replay of this batch is a duplicate, but other rows under
-   * the same number, which a restore from outdated state produces, are an error.
+   * Returns a source id that identifies {@code files}. A replay of their batch is a duplicate, but
+   * other rows under the same number, which a second copy of the job produces, are an error.
    */
-  BatchId getBatchId() {
-    return BatchId.of(writerId, batchNumber)
-        .withSourceId("flink-files-" + Long.toHexString(files.getDigest()));
+  static String computeSourceId(FileList files) {
+    return "flink-files-" + Long.toHexString(files.getDigest());
   }
 
   /** The stored form in checkpoints and savepoints. */
   static final class Serializer implements SimpleVersionedSerializer<PendingBatch> {
-    private static final int VERSION = 1;
-
     @Override
     public int getVersion() {
-      return VERSION;
+      return SinkState.VERSION;
     }
 
     @Override
     public byte[] serialize(PendingBatch batch) throws IOException {
       DataOutputSerializer output = new DataOutputSerializer(256);
-      output.writeUTF(batch.writerId);
-      output.writeLong(batch.batchNumber);
-      output.write(batch.files.toBytes().toByteArray());
+      output.writeUTF(batch.id.writerId());
+      output.writeLong(batch.id.batchNumber());
+      output.writeUTF(batch.id.sourceId());
+      output.writeUTF(batch.tableId);
+      batch.content.writeTo(output);
       return output.getCopyOfBuffer();
     }
 
     @Override
     public PendingBatch deserialize(int version, byte[] bytes) throws IOException {
-      checkArgument(
-          version == VERSION,
-          "The sink's state has version=%s; this connector reads %s",
-          version,
-          VERSION);
+      SinkState.checkVersion(version);
       DataInputDeserializer input = new DataInputDeserializer(bytes);
+      BatchId id = BatchId.of(input.readUTF(), input.readLong());
+      if (version == 1) {
+        FileList files = WriteResult.readRemainingFiles(input);
+        return new PendingBatch(
+            "", id.withSourceId(computeSourceId(files)), new WriteResult(files, List.of()));
+      }
+      String sourceId = input.readUTF();
       return new PendingBatch(
-          input.readUTF(),
-          input.readLong(),
-          FileList.fromBytes(ByteString.copyFrom(bytes, input.getPosition(), input.available())));
+          input.readUTF(), id.withSourceId(sourceId), WriteResult.readFrom(input));
     }
   }
 }

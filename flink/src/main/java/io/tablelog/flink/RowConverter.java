@@ -77,42 +77,16 @@ final class RowConverter {
   private static @Nullable Object[] convertStruct(List<Field> fields, Row row) {
     @Nullable Object[] values = new Object[fields.size()];
     Set<String> names = row.getFieldNames(true);
-    if (names == null || (areDefaultNames(names) && Field.findByName(fields, "f0").isEmpty())) {
-      checkArgument(
-          row.getArity() == values.length,
-          "A row has %s fields; expected %s",
-          row.getArity(),
-          fields);
+    if (names == null) {
+      FieldMatching.checkFieldCount(fields, row.getArity());
       Arrays.setAll(values, row::getField);
     } else {
-      int index = -1;
-      for (String name : names) {
-        index = findIndex(fields, name, index + 1);
-        values[index] = row.getField(name);
-      }
+      FieldMatching.matchNames(fields, names, (name, index) -> values[index] = row.getField(name));
     }
     for (int index = 0; index < values.length; index++) {
       values[index] = convertValue(fields.get(index), values[index]);
     }
     return values;
-  }
-
-  /** Types.ROW names the fields of positional rows f0, f1 and so on. */
-  private static boolean areDefaultNames(Set<String> names) {
-    return names.contains("f0")
-        && IntStream.range(1, names.size()).allMatch(index -> names.contains("f" + index));
-  }
-
-  /** Searches from {@code firstIndex}, which succeeds at once when a row has the table's order. */
-  private static int findIndex(List<Field> fields, String name, int firstIndex) {
-    for (int step = 0; step < fields.size(); step++) {
-      int index = (firstIndex + step) % fields.size();
-      if (fields.get(index).name().equalsIgnoreCase(name)) {
-        return index;
-      }
-    }
-    throw new IllegalArgumentException(
-        "A row has the unknown field '%s'; expected %s".formatted(name, fields));
   }
 
   private static @Nullable Object convertValue(Field field, @Nullable Object value) {

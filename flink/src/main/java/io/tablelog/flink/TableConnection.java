@@ -2,40 +2,47 @@ package io.tablelog.flink;
 
 import com.google.common.base.Splitter;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a task manager reaches a table.
  *
- * @param requiresServer whether to wait for one of {@code servers} instead of committing directly
+ * @param directFallback null for the client's default
  * @param environment variables that replace those of the task manager's process
  */
 record TableConnection(
     String warehouse,
     String tableName,
     List<String> servers,
-    boolean requiresServer,
+    @Nullable Boolean directFallback,
     Map<String, String> environment)
     implements Serializable {
-  Catalog openCatalog() {
+  static final String DEFAULT_OWNER = "flink";
+
+  Catalog openCatalog(String leaseOwner) {
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.putAll(environment);
-    return Catalog.builder()
-        .setWarehouse(warehouse)
-        .setEnvironment(variables)
-        .setServers(
-            servers.isEmpty()
-                ? Splitter.on(',')
-                    .trimResults()
-                    .omitEmptyStrings()
-                    .splitToList(variables.getOrDefault("TABLELOG_SERVERS", ""))
-                : servers)
-        .setDirectFallback(!requiresServer)
-        .setOwner("flink")
-        .build();
+    CatalogBuilder builder =
+        Catalog.builder()
+            .setWarehouse(warehouse)
+            .setEnvironment(variables)
+            .setServers(
+                servers.isEmpty()
+                    ? Splitter.on(',')
+                        .trimResults()
+                        .omitEmptyStrings()
+                        .splitToList(variables.getOrDefault("TABLELOG_SERVERS", ""))
+                    : servers)
+            .setOwner(leaseOwner);
+    if (directFallback != null) {
+      builder.setDirectFallback(directFallback);
+    }
+    return builder.build();
   }
 
   /** Omits the environment, which may hold credentials. */

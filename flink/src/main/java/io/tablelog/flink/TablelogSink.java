@@ -4,23 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.Snapshot;
-import io.tablelog.core.file.DataFile;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.client.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.flink.api.connector.sink2.Committer;
-import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
-import org.apache.flink.api.connector.sink2.SinkWriter;
-import org.apache.flink.api.connector.sink2.SupportsCommitter;
-import org.apache.flink.api.connector.sink2.WriterInitContext;
-import org.apache.flink.core.io.SimpleVersionedSerializer;
-import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
-import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
-import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
-import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -28,75 +16,20 @@ import org.jspecify.annotations.Nullable;
  * Appends rows to a table exactly once, with one commit for each checkpoint that has rows. Flink
  * requires a uid on the sink: {@code stream.sinkTo(sink).uid("clicks")}.
  */
-public final class TablelogSink
-    implements Sink<Row>,
-        SupportsCommitter<PendingBatch>,
-        SupportsPreCommitTopology<DataFile, PendingBatch> {
+public abstract class TablelogSink implements Sink<Row> {
   /** How long after its last renewal a lease keeps the files of a job that is down. */
   public static final Duration DEFAULT_LEASE_TIMEOUT = Duration.ofDays(7);
 
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
 
-  private final TableConnection connection;
-  private final long incarnation;
-  private final TableDefinition definition;
-  private final @Nullable String writerId;
-  private final Duration leaseTimeout;
-
-  private TablelogSink(Builder builder) {
-    connection =
-        new TableConnection(
-            builder.warehouse,
-            builder.tableName,
-            builder.servers,
-            !builder.directFallback,
-            builder.environment);
-    writerId = builder.writerId;
-    leaseTimeout = builder.leaseTimeout;
-    try (Catalog catalog = connection.openCatalog()) {
-      Snapshot snapshot = catalog.loadTable(builder.tableName).getSnapshot();
-      incarnation = snapshot.getIncarnation();
-      definition = snapshot.getDefinition();
-    }
-  }
+  // The implementation is a subclass, so that this class loads on a Flink version that lacks the
+  // subclass's interfaces, and can name the supported versions.
+  TablelogSink() {}
 
   /** Starts a sink for an existing table in a directory or {@code s3://bucket/prefix}. */
   public static Builder builder(String warehouse, String tableName) {
+    FlinkVersions.checkRuntimeVersion();
     return new Builder(warehouse, tableName);
-  }
-
-  @Override
-  public SinkWriter<Row> createWriter(WriterInitContext context) {
-    return new TablelogSinkWriter(connection, incarnation, definition, leaseTimeout);
-  }
-
-  @Override
-  public DataStream<CommittableMessage<PendingBatch>> addPreCommitTopology(
-      DataStream<CommittableMessage<DataFile>> files) {
-    return files
-        .global()
-        .transform(
-            "Tablelog batch",
-            CommittableMessageTypeInfo.of(PendingBatch.Serializer::new),
-            new BatchAggregator(writerId))
-        .uid("tablelog-batch")
-        .forceNonParallel()
-        .global();
-  }
-
-  @Override
-  public Committer<PendingBatch> createCommitter(CommitterInitContext context) {
-    return new BatchCommitter(connection);
-  }
-
-  @Override
-  public SimpleVersionedSerializer<DataFile> getWriteResultSerializer() {
-    return new DataFileSerializer();
-  }
-
-  @Override
-  public SimpleVersionedSerializer<PendingBatch> getCommittableSerializer() {
-    return new PendingBatch.Serializer();
   }
 
   /** The settings of a sink. */
@@ -104,10 +37,12 @@ public final class TablelogSink
     private final String warehouse;
     private final String tableName;
     private List<String> servers = List.of();
-    private boolean directFallback = true;
+    private @Nullable Boolean directFallback;
     private Map<String, String> environment = Map.of();
     private @Nullable String writerId;
     private Duration leaseTimeout = DEFAULT_LEASE_TIMEOUT;
+    private boolean allowsNonRestoredState;
+    private boolean allowsUndoneBatches;
 
     private Builder(String warehouse, String tableName) {
       this.warehouse = warehouse;
@@ -120,7 +55,7 @@ public final class TablelogSink
       return this;
     }
 
-    /** Sets whether to use storage directly while no server is reachable. The default is true. */
+    /** Sets whether to use storage directly while no server is reachable. */
     public Builder setDirectFallback(boolean enabled) {
       directFallback = enabled;
       return this;
@@ -130,6 +65,12 @@ public final class TablelogSink
      * Overrides {@code AWS_*} and {@code TABLELOG_*} variables. They are stored in the job graph.
      */
     public Builder setEnvironment(Map<String, String> variables) {
+      for (String name : variables.keySet()) {
+        checkArgument(
+            name.matches("(AWS|TABLELOG)_[A-Z0-9_]+"),
+            "The environment variable '%s' has no effect; expected AWS_* or TABLELOG_*, in upper case",
+            name);
+      }
       environment = Map.copyOf(variables);
       return this;
     }
@@ -151,9 +92,43 @@ public final class TablelogSink
       return this;
     }
 
+    /**
+     * Sets whether the job may be restored with Flink's {@code allowNonRestoredState}. Rows are
+     * lost if Flink then discards a sink's state, and written twice if it discards a source's.
+     */
+    public Builder setAllowNonRestoredState(boolean allowed) {
+      allowsNonRestoredState = allowed;
+      return this;
+    }
+
+    /**
+     * Sets whether the job may resume from state whose last batch a restore of the table has
+     * undone. The job does not write the rows of undone batches again.
+     */
+    public Builder setAllowUndoneBatches(boolean allowed) {
+      allowsUndoneBatches = allowed;
+      return this;
+    }
+
     /** Reads the table's schema, which the job uses until it is submitted again. */
     public TablelogSink build() {
-      return new TablelogSink(this);
+      return new CommittingSink(loadSettings(), /* hasNamedRows= */ false);
+    }
+
+    SinkSettings loadSettings() {
+      TableConnection connection =
+          new TableConnection(warehouse, tableName, servers, directFallback, environment);
+      try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
+        Table table = catalog.loadTable(tableName);
+        return new SinkSettings(
+            connection,
+            table.getId(),
+            table.getDefinition(),
+            writerId,
+            leaseTimeout,
+            allowsNonRestoredState,
+            allowsUndoneBatches);
+      }
     }
   }
 }

@@ -1,26 +1,18 @@
 package io.tablelog.flink;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
-import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ReadableConfig;
-import org.apache.flink.table.connector.ChangelogMode;
-import org.apache.flink.table.connector.RuntimeConverter;
-import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
+import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
-import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
 import org.apache.flink.table.factories.FactoryUtil;
-import org.apache.flink.table.runtime.typeutils.ExternalTypeInfo;
 import org.apache.flink.table.types.DataType;
-import org.apache.flink.types.Row;
+import org.apache.flink.table.types.logical.RowType;
 
 /** The sink in Flink SQL: {@code 'connector' = 'tablelog'}. */
 public final class TablelogTableFactory implements DynamicTableSinkFactory {
@@ -31,7 +23,7 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
   private static final ConfigOption<String> SERVERS =
       ConfigOptions.key("servers").stringType().defaultValue("");
   private static final ConfigOption<Boolean> DIRECT_FALLBACK =
-      ConfigOptions.key("direct-fallback").booleanType().defaultValue(true);
+      ConfigOptions.key("direct-fallback").booleanType().noDefaultValue();
   private static final ConfigOption<String> WRITER_ID =
       ConfigOptions.key("writer-id").stringType().noDefaultValue();
   private static final ConfigOption<Duration> LEASE_TIMEOUT =
@@ -40,6 +32,10 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
           .defaultValue(TablelogSink.DEFAULT_LEASE_TIMEOUT);
   private static final ConfigOption<Map<String, String>> ENVIRONMENT =
       ConfigOptions.key("environment").mapType().defaultValue(Map.of());
+  private static final ConfigOption<Boolean> ALLOW_NON_RESTORED_STATE =
+      ConfigOptions.key("allow-non-restored-state").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> ALLOW_UNDONE_BATCHES =
+      ConfigOptions.key("allow-undone-batches").booleanType().defaultValue(false);
 
   @Override
   public String factoryIdentifier() {
@@ -53,13 +49,26 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
 
   @Override
   public Set<ConfigOption<?>> optionalOptions() {
-    return Set.of(TABLE, SERVERS, DIRECT_FALLBACK, WRITER_ID, LEASE_TIMEOUT, ENVIRONMENT);
+    return Set.of(
+        TABLE,
+        SERVERS,
+        DIRECT_FALLBACK,
+        WRITER_ID,
+        LEASE_TIMEOUT,
+        ENVIRONMENT,
+        ALLOW_NON_RESTORED_STATE,
+        ALLOW_UNDONE_BATCHES);
   }
 
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
+    FlinkVersions.checkRuntimeVersion();
     FactoryUtil.TableFactoryHelper helper = FactoryUtil.createTableFactoryHelper(this, context);
     helper.validate();
+    if (context.getPrimaryKeyIndexes().length > 0) {
+      throw new ValidationException(
+          "The Tablelog sink only appends, so it cannot keep one row for each PRIMARY KEY. Remove the constraint");
+    }
     ReadableConfig options = helper.getOptions();
     String tableName =
         options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
@@ -67,61 +76,16 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
         TablelogSink.builder(options.get(WAREHOUSE), tableName)
             .setServers(
                 Splitter.on(',').trimResults().omitEmptyStrings().splitToList(options.get(SERVERS)))
-            .setDirectFallback(options.get(DIRECT_FALLBACK))
+            .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
+            .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
             .setEnvironment(options.get(ENVIRONMENT))
             .setLeaseTimeout(options.get(LEASE_TIMEOUT));
+    options.getOptional(DIRECT_FALLBACK).ifPresent(builder::setDirectFallback);
     options.getOptional(WRITER_ID).ifPresent(builder::setWriterId);
-    return new SqlSink(
-        builder.build(),
-        context.getObjectIdentifier().asSummaryString(),
-        context.getPhysicalRowDataType());
-  }
-
-  private record SqlSink(TablelogSink sink, String name, DataType rowType)
-      implements DynamicTableSink {
-    @Override
-    public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
-      return ChangelogMode.insertOnly();
-    }
-
-    @Override
-    public SinkRuntimeProvider getSinkRuntimeProvider(DynamicTableSink.Context context) {
-      ToRowFunction toRow = new ToRowFunction(context.createDataStructureConverter(rowType));
-      return (DataStreamSinkProvider)
-          (provider, rows) ->
-              rows.map(toRow, ExternalTypeInfo.<Row>of(rowType))
-                  .sinkTo(sink)
-                  .uid(provider.generateUid("tablelog").orElse("tablelog-" + name));
-    }
-
-    @Override
-    public DynamicTableSink copy() {
-      return this;
-    }
-
-    @Override
-    public String asSummaryString() {
-      return "Tablelog";
-    }
-  }
-
-  private static final class ToRowFunction extends RichMapFunction<RowData, Row> {
-    private static final long serialVersionUID = 1;
-
-    private final DynamicTableSink.DataStructureConverter converter;
-
-    ToRowFunction(DynamicTableSink.DataStructureConverter converter) {
-      this.converter = converter;
-    }
-
-    @Override
-    public void open(OpenContext context) {
-      converter.open(RuntimeConverter.Context.create(getRuntimeContext().getUserCodeClassLoader()));
-    }
-
-    @Override
-    public Row map(RowData row) {
-      return (Row) requireNonNull(converter.toExternal(row));
-    }
+    SinkSettings settings = builder.loadSettings();
+    DataType rowType = context.getPhysicalRowDataType();
+    SqlSchemaChecks.checkRowType(
+        (RowType) rowType.getLogicalType(), settings.definition().getSchema());
+    return SqlSink.createSink(settings, context.getObjectIdentifier().asSummaryString(), rowType);
   }
 }

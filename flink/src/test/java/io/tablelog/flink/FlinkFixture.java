@@ -1,8 +1,12 @@
 package io.tablelog.flink;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -12,9 +16,16 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,8 +33,26 @@ import org.junit.jupiter.api.io.TempDir;
 /** A warehouse for each test, read back with DuckDB, which shares no code with the sink. */
 @Timeout(300)
 abstract class FlinkFixture {
+  private static MiniCluster cluster;
+
   @TempDir Path directory;
   Catalog catalog;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        new MiniCluster(
+            new MiniClusterConfiguration.Builder()
+                .setConfiguration(createConfiguration())
+                .setNumSlotsPerTaskManager(8)
+                .build());
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
 
   @BeforeEach
   void openCatalog() {
@@ -37,6 +66,42 @@ abstract class FlinkFixture {
 
   String getWarehouse() {
     return directory.resolve("warehouse").toString();
+  }
+
+  TablelogSink.Builder createSink() {
+    return TablelogSink.builder(getWarehouse(), "t");
+  }
+
+  static TablelogSinkWriter createWriter(TablelogSink.Builder sink) {
+    SinkSettings settings = sink.loadSettings();
+    return new TablelogSinkWriter(TableClient.openTable(settings, "test"), settings, row -> row);
+  }
+
+  static WriteResult finishBatch(TablelogSinkWriter writer) throws IOException {
+    return Iterables.getOnlyElement(writer.prepareCommit());
+  }
+
+  /** Polls {@code condition} until it holds or the test times out. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** Asserts that table t has each id below {@code rowCount} once, and no other row. */
+  void assertIdsBelow(long rowCount) throws SQLException {
+    assertThat(queryTable("t", "id"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, rowCount).mapToObj(Long::toString).toList());
+  }
+
+  static StreamExecutionEnvironment createEnvironment(Map<String, String> settings) {
+    Configuration configuration = createConfiguration();
+    settings.forEach(configuration::setString);
+    configuration.setString("execution.target", "remote");
+    configuration.setString("execution.attached", "true");
+    configuration.setString("rest.port", "" + cluster.getRestAddress().join().getPort());
+    return new StreamExecutionEnvironment(configuration).setParallelism(2);
   }
 
   /** Returns the settings of a local cluster that listens on the loopback interface only. */

@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
-import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.schema.TableDefinition;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -21,7 +18,6 @@ import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
-import org.apache.flink.configuration.Configuration;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
@@ -76,10 +72,6 @@ class RecoveryTest extends FlinkFixture {
     }
   }
 
-  private TablelogSink.Builder createSink() {
-    return TablelogSink.builder(getWarehouse(), "t");
-  }
-
   /**
    * Starts a job. Its source emits a fixed number of rows for each checkpoint, so tests need no
    * timing.
@@ -87,14 +79,11 @@ class RecoveryTest extends FlinkFixture {
   private JobClient startJob(
       TablelogSink.Builder sink, int parallelism, long rowCount, Map<String, String> settings)
       throws Exception {
-    Configuration configuration = createConfiguration();
-    configuration.setString("execution.checkpointing.interval", "50ms");
-    configuration.setString("restart-strategy.type", "fixed-delay");
-    configuration.setString("restart-strategy.fixed-delay.attempts", "20");
-    configuration.setString("restart-strategy.fixed-delay.delay", "10ms");
-    settings.forEach(configuration::setString);
+    Map<String, String> allSettings = new HashMap<>(SequenceJob.QUICK_RESTARTS);
+    allSettings.putAll(SequenceJob.FREQUENT_CHECKPOINTS);
+    allSettings.putAll(settings);
     StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(parallelism, configuration);
+        createEnvironment(allSettings).setParallelism(parallelism);
     RateLimiterStrategy<?> limiter =
         settings.containsKey("execution.runtime-mode")
             ? RateLimiterStrategy.noOp()
@@ -135,9 +124,7 @@ class RecoveryTest extends FlinkFixture {
   /** Asserts that the table has each id below its row count once, and returns that count. */
   private long assertConsecutiveIds() throws Exception {
     long rowCount = table.getSnapshot().getRowCount();
-    assertThat(queryTable("t", "id"))
-        .containsExactlyInAnyOrderElementsOf(
-            LongStream.range(0, rowCount).mapToObj(Long::toString).toList());
+    assertIdsBelow(rowCount);
     return rowCount;
   }
 
@@ -158,6 +145,7 @@ class RecoveryTest extends FlinkFixture {
     assertThat(table.readHistory(1, version))
         .extracting(entry -> entry.batch().batchNumber())
         .containsExactlyElementsOf(LongStream.range(0, version - 1).boxed().toList());
+    assertThat(table.getLeases()).isEmpty();
     // One commit holds the files of both writers, in all three partitions.
     assertThat(table.readHistory(1, version)).anyMatch(entry -> entry.added().fileCount() == 6);
   }
@@ -196,54 +184,5 @@ class RecoveryTest extends FlinkFixture {
         .hasStackTraceContaining("newer batches of this writer");
     assertThat(assertConsecutiveIds()).isEqualTo(ROW_COUNT);
     assertThat(table.getSnapshot().getVersion()).isEqualTo(2);
-  }
-
-  /**
-   * A savepoint of a running job commits nothing, so its files are pending while the job is down.
-   */
-  private String cancelWithPendingFiles() throws Exception {
-    JobClient job =
-        startJob(
-            createSink(),
-            2,
-            Long.MAX_VALUE / 2,
-            Map.of(
-                "execution.checkpointing.interval",
-                "1h",
-                "execution.checkpointing.min-pause",
-                "1h"));
-    while (table.getLeases().size() < 2) {
-      Thread.sleep(10);
-    }
-    String savepoint =
-        job.triggerSavepoint(
-                directory.resolve("savepoints").toUri().toString(), SavepointFormatType.CANONICAL)
-            .get();
-    CompletableFuture<?> result = job.getJobExecutionResult();
-    job.cancel().get();
-    assertThatThrownBy(result::get).hasStackTraceContaining("cancelled");
-    assertThat(table.getSnapshot().getRowCount()).isZero();
-    return savepoint;
-  }
-
-  @Test
-  void commitsPendingFilesAfterDowntimeAndCleanup() throws Exception {
-    String savepoint = cancelWithPendingFiles();
-    assertThat(table.getLeases()).extracting(LeaseInfo::timeout).containsOnly(Duration.ofDays(7));
-    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true));
-    JobClient job = startJob(createSink(), 1, Long.MAX_VALUE / 2, restoreFrom(savepoint));
-    waitForVersion(3);
-    stopJob(job);
-    assertThat(assertConsecutiveIds()).isPositive();
-  }
-
-  @Test
-  void failsWhenTheLeaseOfPendingFilesHasClosed() throws Exception {
-    String savepoint = cancelWithPendingFiles();
-    table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
-    JobClient job = startJob(createSink(), 2, Long.MAX_VALUE / 2, restoreFrom(savepoint));
-    assertThatThrownBy(() -> job.getJobExecutionResult().get())
-        .hasStackTraceContaining("lease of its files closed");
-    assertThat(table.getSnapshot().getRowCount()).isZero();
   }
 }

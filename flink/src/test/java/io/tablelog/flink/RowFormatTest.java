@@ -3,16 +3,17 @@ package io.tablelog.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinition;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,14 +73,10 @@ class RowFormatTest extends FlinkFixture {
     Row sparse = Row.withNames();
     sparse.setField("nested", Row.of(Arrays.asList(null, 4), Map.of()));
 
-    TableConnection connection =
-        new TableConnection(getWarehouse(), "t", List.of(), false, Map.of());
-    try (TablelogSinkWriter writer =
-        new TablelogSinkWriter(
-            connection, table.getSnapshot().getIncarnation(), ALL_TYPES, Duration.ofHours(1))) {
+    try (TablelogSinkWriter writer = createWriter(createSink())) {
       writer.write(full, null);
       writer.write(sparse, null);
-      table.commitFiles(writer.prepareCommit(), BatchId.of("test", 0));
+      table.commitFiles(finishBatch(writer).files(), BatchId.of("test", 0));
     }
 
     assertThat(
@@ -144,11 +141,54 @@ class RowFormatTest extends FlinkFixture {
         .hasMessageContaining("unknown field 'f0'");
   }
 
+  @Test
+  void rejectsFieldNamesThatDifferOnlyInCase() {
+    RowConverter converter = new RowConverter(TableDefinition.parseText("a int, b int"));
+    assertThatThrownBy(() -> converter.convertRow(createNamedRow("a", "A")))
+        .hasMessageContaining("differ only in case");
+  }
+
+  @Test
+  void rejectsMapKeysThatAreEqualAfterConversion() {
+    Map.of(
+            "bigint", Map.of(1, "a", 1L, "b"),
+            "decimal(4, 2)", Map.of(new BigDecimal("1.0"), "a", new BigDecimal("1.00"), "b"),
+            "double", Map.of(0.0, "a", -0.0, "b"),
+            "binary", Map.of(new byte[] {1}, "a", HexFormat.of().parseHex("01"), "b"),
+            "struct<id bigint>", Map.of(Row.of(1), "a", Row.of(1L), "b"))
+        .forEach(
+            (keyType, map) ->
+                assertThatThrownBy(() -> writeValue("map<" + keyType + ", string>", map), keyType)
+                    .hasMessageContainingAll("Cannot write column", "key"));
+  }
+
+  private void writeValue(String type, Object value) throws Exception {
+    catalog.createTable("t", TableDefinition.parseText("c " + type));
+    try (TablelogSinkWriter writer = createWriter(createSink())) {
+      writer.write(Row.of(value), null);
+      finishBatch(writer);
+    } finally {
+      catalog.dropTable("t");
+    }
+  }
+
+  @Test
+  void copiesByteArraysThatTheJobReuses() throws Exception {
+    Table table = catalog.createTable("t", TableDefinition.parseText("bytes binary"));
+    try (TablelogSinkWriter writer = createWriter(createSink())) {
+      for (byte[] buffer = {'a'}; buffer[0] <= 'c'; buffer[0]++) {
+        writer.write(Row.of((Object) buffer), null);
+      }
+      table.commitFiles(finishBatch(writer).files(), BatchId.of("test", 0));
+    }
+    assertThat(queryTable("t", "decode(bytes)")).containsExactly("a", "b", "c");
+  }
+
   private static Row createNamedRow(String firstName, String secondName) {
     return RowUtils.createRowWithNamedPositions(
         RowKind.INSERT,
         new Object[] {1, 2},
-        new LinkedHashMap<>(Map.of(firstName, 0, secondName, 1)));
+        new LinkedHashMap<>(ImmutableMap.of(firstName, 0, secondName, 1)));
   }
 
   @Test

@@ -1,0 +1,27 @@
+package io.tablelog.flink;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.regex.Pattern;
+import org.apache.flink.runtime.util.EnvironmentInformation;
+
+/** The Flink versions on which the connector runs. */
+final class FlinkVersions {
+  /**
+   * Before 1.20.2, Flink's committer could mishandle the end of the input and unaligned barriers.
+   */
+  private static final Pattern SUPPORTED = Pattern.compile("(1\\.20\\.(?![01]\\b)|2\\.).*");
+
+  private FlinkVersions() {}
+
+  static void checkRuntimeVersion() {
+    checkVersion(EnvironmentInformation.getVersion());
+  }
+
+  static void checkVersion(String version) {
+    checkState(
+        SUPPORTED.matcher(version).matches(),
+        "The Tablelog connector supports Flink 1.20 (from 1.20.2) and 2.x, but this is Flink %s",
+        version);
+  }
+}

@@ -1,0 +1,29 @@
+package io.tablelog.flink;
+
+import io.tablelog.client.LeaseInfo;
+import java.util.UUID;
+import org.apache.flink.api.common.JobID;
+
+/** Identifies one sink in one submission of a job. A failover keeps it. */
+record RunId(String text) {
+  /** The run that wrote state of version 1. It owns no lease. */
+  static final RunId UNKNOWN = new RunId("unknown");
+
+  /** A deployment may fix the job id, and a program may submit one sink twice, so both count. */
+  static RunId of(JobID jobId, UUID sinkId) {
+    return new RunId(jobId + "/" + sinkId);
+  }
+
+  String formatLeaseOwner() {
+    return "flink job " + text;
+  }
+
+  boolean ownsLease(LeaseInfo lease) {
+    return lease.owner().startsWith(formatLeaseOwner());
+  }
+
+  /** Returns the start of the source id of the batch that ends this run's input. */
+  String formatFinalSourcePrefix() {
+    return "flink-end-" + text + "-rows-";
+  }
+}

@@ -1,0 +1,37 @@
+package io.tablelog.flink;
+
+import io.tablelog.core.schema.TableDefinition;
+import java.io.Serializable;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a {@link TablelogSink.Builder}, with the table's id and definition at submission.
+ *
+ * @param writerId null for the id in the job's state, or else a random one
+ */
+record SinkSettings(
+    TableConnection connection,
+    String tableId,
+    TableDefinition definition,
+    @Nullable String writerId,
+    Duration leaseTimeout,
+    boolean allowsNonRestoredState,
+    boolean allowsUndoneBatches)
+    implements Serializable {
+  SinkSettings withWriterId(String newWriterId) {
+    return new SinkSettings(
+        connection,
+        tableId,
+        definition,
+        newWriterId,
+        leaseTimeout,
+        allowsNonRestoredState,
+        allowsUndoneBatches);
+  }
+
+  /** Returns whether the user has set another writer id than {@code storedWriterId}. */
+  boolean replacesWriterId(String storedWriterId) {
+    return writerId != null && !writerId.equals(storedWriterId);
+  }
+}

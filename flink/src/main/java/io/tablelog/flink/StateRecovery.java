@@ -1,0 +1,97 @@
+package io.tablelog.flink;
+
+import static io.tablelog.flink.JobFailures.createPermanentFailure;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.LeaseInfo;
+import io.tablelog.client.Table;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Compares restored state with the table, before an attempt of the job writes a batch. */
+record StateRecovery(Table table, SinkSettings settings, RunId runId) {
+  /** Returns the state with which the attempt starts, or fails the job if rows would be inexact. */
+  SinkState recoverState(@Nullable SinkState restored) {
+    if (restored != null) {
+      checkTableId(restored.tableId(), settings);
+      // A restore of the table under a running job is deliberate, so a failover does not object.
+      if (!restored.runId().equals(runId) && !settings.allowsUndoneBatches()) {
+        checkNotUndone(restored.nextBatch());
+      }
+    }
+    SinkState previous =
+        restored == null || settings.replacesWriterId(restored.nextBatch().writerId())
+            ? createInitialState()
+            : restored;
+    checkNotCommitted(previous.nextBatch());
+    return new SinkState(
+        settings.tableId(), runId, previous.nextBatch(), findAbandonedLeases(previous));
+  }
+
+  static void checkTableId(String storedTableId, SinkSettings settings) {
+    if (!storedTableId.isEmpty() && !storedTableId.equals(settings.tableId())) {
+      throw createPermanentFailure(
+          "The sink's state belongs to another table than %s, or to a dropped table of that name. Resume with the original table, or start without the sink's state"
+              .formatted(settings.connection()));
+    }
+  }
+
+  private SinkState createInitialState() {
+    String writerId = requireNonNullElse(settings.writerId(), "flink-" + runId.text());
+    return new SinkState(settings.tableId(), runId, BatchId.of(writerId, 0), List.of());
+  }
+
+  /** The sources continue after the batches before {@code nextBatch}, so the table needs them. */
+  private void checkNotUndone(BatchId nextBatch) {
+    CommittedBatch last = findLastBatchBefore(nextBatch).orElse(null);
+    if (last != null && table.findUndoingRestore(last.version()).isPresent()) {
+      throw createPermanentFailure(
+          ("The job's state continues after batchNumber=%d of writerId=%s, which a restore of %s has undone. Restore the table"
+                  + " to version %d to get its rows back, or set allow-undone-batches (setAllowUndoneBatches) to continue without them")
+              .formatted(
+                  last.batch().batchNumber(),
+                  nextBatch.writerId(),
+                  settings.connection(),
+                  last.version()));
+    }
+  }
+
+  /** Batches commit in order, so the writer's last one is the answer while others are pending. */
+  private Optional<CommittedBatch> findLastBatchBefore(BatchId batch) {
+    return batch.batchNumber() == 0
+        ? Optional.empty()
+        : table
+            .findBatch(BatchId.of(batch.writerId(), batch.batchNumber() - 1))
+            .or(() -> table.findLastBatch(batch.writerId()));
+  }
+
+  private void checkNotCommitted(BatchId nextBatch) {
+    CommittedBatch committed = table.findBatch(nextBatch).orElse(null);
+    // Without checkpoints, a failover after the commit repeats the input, which is a duplicate.
+    if (committed != null
+        && !committed.batch().sourceId().startsWith(runId.formatFinalSourcePrefix())) {
+      throw createPermanentFailure(describeNewerBatches(nextBatch, committed.version(), settings));
+    }
+  }
+
+  static String describeNewerBatches(BatchId batch, long version, SinkSettings settings) {
+    return ("%s has newer batches of this writer than the job's state: batchNumber=%d of writerId=%s is version %d. Restore the"
+            + " latest checkpoint or savepoint of that writer; if it has finished, its rows are all there. Set a new writer id only"
+            + " for other input, or after removing the rows that the writer committed from that version on")
+        .formatted(settings.connection(), batch.batchNumber(), batch.writerId(), version);
+  }
+
+  private List<Long> findAbandonedLeases(SinkState previous) {
+    return table.getLeases().stream()
+        .filter(
+            lease ->
+                runId.ownsLease(lease)
+                    || previous.runId().ownsLease(lease)
+                    || previous.abandonedLeaseIds().contains(lease.id()))
+        .map(LeaseInfo::id)
+        .toList();
+  }
+}

@@ -1,0 +1,57 @@
+package io.tablelog.flink;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.file.FileList;
+import java.io.IOException;
+import java.util.List;
+import org.apache.flink.api.common.typeutils.base.ListSerializer;
+import org.apache.flink.api.common.typeutils.base.LongSerializer;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.core.memory.DataInputDeserializer;
+import org.apache.flink.core.memory.DataOutputSerializer;
+
+/**
+ * Uploaded files.
+ *
+ * @param retiredLeaseIds leases that protect nothing once these and all earlier files are committed
+ */
+record WriteResult(FileList files, List<Long> retiredLeaseIds) {
+  static final ListSerializer<Long> LEASE_IDS = new ListSerializer<>(LongSerializer.INSTANCE);
+
+  /** Writes this result, which must be the last value in {@code output}. */
+  void writeTo(DataOutputSerializer output) throws IOException {
+    LEASE_IDS.serialize(retiredLeaseIds, output);
+    output.write(files.toBytes().toByteArray());
+  }
+
+  static WriteResult readFrom(DataInputDeserializer input) throws IOException {
+    List<Long> retiredLeaseIds = LEASE_IDS.deserialize(input);
+    return new WriteResult(readRemainingFiles(input), retiredLeaseIds);
+  }
+
+  static FileList readRemainingFiles(DataInputDeserializer input) throws IOException {
+    byte[] bytes = new byte[input.available()];
+    input.readFully(bytes);
+    return FileList.fromBytes(ByteString.copyFrom(bytes));
+  }
+
+  /** The form between a writer and the aggregator. */
+  static final class Serializer implements SimpleVersionedSerializer<WriteResult> {
+    @Override
+    public int getVersion() {
+      return 1;
+    }
+
+    @Override
+    public byte[] serialize(WriteResult result) throws IOException {
+      DataOutputSerializer output = new DataOutputSerializer(256);
+      result.writeTo(output);
+      return output.getCopyOfBuffer();
+    }
+
+    @Override
+    public WriteResult deserialize(int version, byte[] bytes) throws IOException {
+      return readFrom(new DataInputDeserializer(bytes));
+    }
+  }
+}

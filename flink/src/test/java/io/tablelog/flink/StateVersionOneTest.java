@@ -1,0 +1,55 @@
+package io.tablelog.flink;
+
+import static io.tablelog.flink.SequenceJobFixture.finishFromSavepoint;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.flink.core.fs.Path;
+import org.apache.flink.util.FileUtils;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Restores what the connector of commit 667468c stored on Flink 2.3.0. Each fixture has the table
+ * and the savepoint of a {@link SequenceJob}. In "pending", the savepoint's only batch is not
+ * committed. In "committed", the job stopped with a savepoint whose second batch then committed.
+ */
+class StateVersionOneTest extends FlinkFixture {
+  private static Path getFixturePath(String fixture, String name) {
+    return new Path(
+        java.nio.file.Path.of("src/test/fixtures/state-version-1", fixture, name).toUri());
+  }
+
+  private void copyTable(String fixture) throws IOException {
+    FileUtils.copy(getFixturePath(fixture, "t"), new Path(getWarehouse(), "t"), false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pending, false", "pending, true", "committed, false", "committed, true"})
+  void resumesExactly(String fixture, boolean upgradesFormat) throws Exception {
+    copyTable(fixture);
+    if (upgradesFormat) {
+      catalog.loadTable("t").upgradeFormat();
+    }
+    finishFromSavepoint(createSink(), getFixturePath(fixture, "savepoint").toString());
+    assertIdsBelow(SequenceJob.ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pending", "committed"})
+  void refusesAnotherTableThatHasOpenLeases(String fixture) {
+    Table other = catalog.createTable("t", SequenceJobFixture.DEFINITION);
+    for (int index = 0; index < 8; index++) {
+      other.openLease(Duration.ofDays(1)).close();
+    }
+    assertThatThrownBy(
+            () ->
+                finishFromSavepoint(createSink(), getFixturePath(fixture, "savepoint").toString()))
+        .hasStackTraceContaining("Cannot commit batchNumber=");
+    assertThat(other.getSnapshot().getFileCount()).isZero();
+  }
+}
