@@ -193,6 +193,19 @@ class TableCommandsTest {
     assertThat(runner.runText("leases", "t")).contains("job\\x1b[2J");
   }
 
+  @Test
+  void releasesLeasesOnlyIfAllAreOpen() {
+    try (Catalog catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString())) {
+      long releasedId = catalog.loadTable("t").openLease(Duration.ofDays(7)).getId();
+      long keptId = catalog.loadTable("t").openLease(Duration.ofDays(7)).getId();
+      runner.runText("leases", "t", "--release", Long.toString(releasedId));
+      assertThat(runner.runFailure(2, "leases", "t", "--release", keptId + "," + releasedId))
+          .contains("no open lease " + releasedId);
+      assertThat(runner.runJson("leases", "t").findValuesAsText("id"))
+          .containsExactly(Long.toString(keptId));
+    }
+  }
+
   private void appendRows(int batchNumber, String rows) throws IOException {
     Path file = Files.writeString(directory.resolve("rows.csv"), "id,tag\n" + rows);
     runner.runText(

@@ -1,19 +1,23 @@
 package io.tablelog.cli.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The {@code leases} subcommand. */
 @Command(
     name = "leases",
-    description = "List the open leases, which protect running jobs from cleanup.",
-    footer = "  tablelog leases tags")
+    description = "List or release the open leases, which protect running jobs from cleanup.",
+    footer = {"  tablelog leases tags", "  tablelog leases tags --release 4771,2442"})
 public final class LeasesCommand extends TableCommand {
   private record LeaseView(
       long id,
@@ -28,8 +32,19 @@ public final class LeasesCommand extends TableCommand {
       boolean marked,
       @Nullable Instant reservedUntil) {}
 
+  @Option(
+      names = "--release",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "Close these leases first. Their uncommitted files can then never be committed.")
+  private List<Long> releasedIds = new ArrayList<>();
+
   @Override
   void runWithTable(Table table) {
+    if (!releasedIds.isEmpty()) {
+      releaseLeases(table);
+    }
     printItems(
         table.getLeases().stream().map(LeasesCommand::describeLease).iterator(),
         List.of(
@@ -57,6 +72,18 @@ public final class LeasesCommand extends TableCommand {
                 Objects.requireNonNullElse(lease.pinnedVersion(), ""),
                 lease.marked() ? "expiring" : "open",
                 Objects.toString(lease.reservedUntil(), "")));
+  }
+
+  private void releaseLeases(Table table) {
+    List<Long> openIds = table.getLeases().stream().map(LeaseInfo::id).toList();
+    for (long id : releasedIds) {
+      checkArgument(
+          openIds.contains(id),
+          "Table %s has no open lease %s; nothing was released",
+          table.getName(),
+          id);
+    }
+    releasedIds.forEach(table::releaseLease);
   }
 
   private static LeaseView describeLease(LeaseInfo lease) {
