@@ -12,6 +12,7 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TableWrite;
+import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.BoundPredicate;
@@ -24,6 +25,7 @@ import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.rewrite.FileRewrite;
 import io.tablelog.storage.StorageException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -145,6 +147,15 @@ public final class Compactor {
         || (failure instanceof StorageException storage && storage.isRetryable());
   }
 
+  /** Excludes the exceptions with which a listener or an engine cancels the work. */
+  private static boolean mayBeCausedByFile(RuntimeException failure) {
+    return !isTransient(failure)
+        && (failure instanceof TablelogException
+            || failure instanceof IllegalArgumentException
+            || failure instanceof StorageException
+            || failure instanceof UncheckedIOException);
+  }
+
   private Predicate findChangedPartitions(Snapshot snapshot) {
     if (examinedVersion < 0) {
       return Predicates.alwaysTrue();
@@ -213,7 +224,7 @@ public final class Compactor {
       try {
         return rewriter.rewriteGroups(transaction, groups, options);
       } catch (RuntimeException e) {
-        if (isTransient(e)
+        if (!mayBeCausedByFile(e)
             || Thread.currentThread().isInterrupted()
             || failures.size() == MAX_FAILED_GROUP_COUNT) {
           throw e;
