@@ -154,7 +154,7 @@ class SerializabilityTest extends WarehouseTest {
     if (choice == 4) {
       long version = Math.max(1, snapshot.getVersion() - random.nextInt(5));
       referenceStatements.put(batch, "DELETE FROM t; INSERT INTO t FROM version" + version);
-      return handle -> recordVersion(batch, handle.restoreVersion(version, batch).version());
+      return handle -> restoreVersion(handle, version, batch);
     }
     RandomOperation operation =
         choice == 5
@@ -164,6 +164,18 @@ class SerializabilityTest extends WarehouseTest {
     referenceStatements.put(batch, operation.referenceSql());
     return handle ->
         recordVersion(batch, operation.jobFactory().apply(handle).commitBatch(batch).version());
+  }
+
+  private void restoreVersion(Table table, long version, BatchId batch) {
+    try {
+      recordVersion(batch, table.restoreVersion(version, batch).version());
+    } catch (IllegalArgumentException e) {
+      // The refusal is right only if a column of that version no longer exists.
+      assertThat(e).hasMessageContaining("has been dropped");
+      Schema restored = table.getSnapshotAt(version).getDefinition().getSchema();
+      Schema current = table.getSnapshot().getDefinition().getSchema();
+      assertThat(restored.getFields()).anyMatch(field -> current.findField(field.id()).isEmpty());
+    }
   }
 
   private synchronized RandomOperation generateImport(
