@@ -164,10 +164,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns whether {@link #retainStatistics} has omitted any of the original statistics. */
   public boolean omitsStatistics() {
-    int start = getIdentityEnd();
-    return end - start >= OMISSION_MARKER.length
-        && bytes[start] == OMISSION_MARKER[0]
-        && bytes[start + 1] == OMISSION_MARKER[1];
+    return hasOmissionMarker(getIdentityEnd());
   }
 
   /** Returns whether {@code other} is equal and has the same hash, and all of these statistics. */
@@ -198,8 +195,14 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    * does not change. A digest is the wrapping sum of these hashes.
    */
   public long computeHash() {
+    ByteReader reader = seekFlags();
+    int flags = reader.readByte();
+    reader.skipVarints(2);
+    if (flags <= HAS_FIELD_IDS && !hasOmissionMarker(reader.position)) {
+      return hashRange(offset, end);
+    }
     long contentHash = computeContentHash();
-    return hasAttributes() ? contentHash + getAttributes().computeHash(contentHash) : contentHash;
+    return contentHash + getAttributes().computeHash(contentHash);
   }
 
   /** Returns a 64-bit hash that depends only on the path. */
@@ -292,8 +295,10 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
         getRowCount());
   }
 
-  private boolean hasAttributes() {
-    return (seekFlags().readByte() & FileAttributes.ALL_FLAGS) != 0;
+  private boolean hasOmissionMarker(int position) {
+    return end - position >= OMISSION_MARKER.length
+        && bytes[position] == OMISSION_MARKER[0]
+        && bytes[position + 1] == OMISSION_MARKER[1];
   }
 
   private boolean hasOnlyStatisticsOf(DataFile other) {
@@ -306,7 +311,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     if (omitsStatistics()) {
       return new ByteReader(bytes, getIdentityEnd() + OMISSION_MARKER.length, end).readFixedLong();
     }
-    DataFile content = hasAttributes() ? withAttributes(FileAttributes.NONE) : this;
+    DataFile content = withAttributes(FileAttributes.NONE);
     return content.hashRange(content.offset, content.end);
   }
 
