@@ -36,6 +36,7 @@
     <module>bench</module>
     <module>bench-peers</module>
     <module>promise-check</module>
+    <module>testing/upgrade</module>
     <module>consumer-check</module>
     <module>architecture</module>
   </modules>

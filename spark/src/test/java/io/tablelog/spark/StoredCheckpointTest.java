@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.Catalog;
 import java.io.File;
 import java.nio.file.Files;
 import org.apache.hadoop.fs.FileUtil;
@@ -14,11 +15,7 @@ class StoredCheckpointTest extends SparkFixture {
   @ParameterizedTest
   @CsvSource({"default_id, 1", "named, 0", "each_batch, 1"})
   void replaysLastMicroBatchAsDuplicate(String sink, int lastEpoch) throws Exception {
-    CheckpointFixture streams = extractFixture();
-    Files.delete(directory.resolve(sink + "/commits/" + lastEpoch));
-    runSql("INSERT INTO input VALUES (4, 'a')");
-    streams.runStream(sink, sink);
-    assertThat(queryRows("SELECT id FROM " + sink)).containsExactlyInAnyOrder("1", "2", "3", "4");
+    assertExactReplay(extractFixture(), sink, lastEpoch);
   }
 
   @ParameterizedTest
@@ -27,6 +24,25 @@ class StoredCheckpointTest extends SparkFixture {
     CheckpointFixture streams = extractFixture();
     assertThatThrownBy(() -> streams.runStream(sink, "new"))
         .hasStackTraceContaining("this query's checkpoint does not record it");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    streams.runStream(sink, sink);
+    assertThat(queryRows("SELECT id FROM " + sink)).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"default_id, 1", "named, 0", "each_batch, 1"})
+  void resumesAfterTheUpgradeOfSourceAndSink(String sink, int lastEpoch) throws Exception {
+    CheckpointFixture streams = extractFixture();
+    try (Catalog tables = Catalog.openWarehouse(directory.resolve("warehouse").toString())) {
+      assertThat(tables.loadTable("input").upgradeFormat()).isTrue();
+      assertThat(tables.loadTable(sink).upgradeFormat()).isTrue();
+    }
+    assertExactReplay(streams, sink, lastEpoch);
+  }
+
+  private void assertExactReplay(CheckpointFixture streams, String sink, int lastEpoch)
+      throws Exception {
+    Files.delete(directory.resolve(sink + "/commits/" + lastEpoch));
     runSql("INSERT INTO input VALUES (4, 'a')");
     streams.runStream(sink, sink);
     assertThat(queryRows("SELECT id FROM " + sink)).containsExactlyInAnyOrder("1", "2", "3", "4");
