@@ -157,6 +157,7 @@ class SecurityTest extends ServerFixture {
     DurableLease lease = direct.openLease(Duration.ofHours(1));
     long transactionLeaseId = closeLater(direct.beginTransaction()).getFileAllocator().getLeaseId();
     List<DataFile> files = List.of(describeFile(lease.createFileAllocator().allocatePath()));
+    direct.getObjectStore().putObject(files.get(0).getPath(), new byte[0]).join();
 
     writeTokens(formatGrant("new", "durable", "write").replace("\"new\"", "\"stream\""));
     waitUntil(() -> fetchAs("/metrics", "Bearer new-secret").statusCode() == 200);
