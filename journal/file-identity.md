@@ -15,7 +15,15 @@ The encoding also had no room for a deletion vector, row ids or a partition spec
 
 Equality, order and cancellation in the index use only the identity. The stored hash is 64 bits derived from the omitted bounds, as the log's digests already are.
 
-An identity is a prefix of the encoding, so a comparison must first find where one of the two ends. Each `DataFile` caches that offset.
+An identity is a prefix of the encoding, so a comparison must first find where one of the two ends. Each `DataFile` caches that offset. A hash must parse the identity too.
+These are processor times for 200,000 files on a saturated host, each the best of 15 rounds, in three alternating runs:
+
+| | Whole encoding | Identity |
+|---|---|---|
+| Sort | 203, 218, 125 ms | 273, 192, 284 ms |
+| Digest | 3.2, 2.7, 1.9 ms | 15.5, 9.1, 16.3 ms |
+
+The digest adds about 3 ms to a list of 50,000 files, outside the commit loop. Parsing once instead of three times gained little: it had taken 14 to 20 ms. The effect on plans was not measured.
 
 ## Why additions keep their statistics
 
