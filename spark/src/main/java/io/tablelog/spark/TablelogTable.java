@@ -1,5 +1,6 @@
 package io.tablelog.spark;
 
+import io.tablelog.core.schema.PortableNames;
 import io.tablelog.spark.read.FileColumn;
 import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.TableVersion;
@@ -153,6 +154,8 @@ final class TablelogTable
 
   @Override
   public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
+    // Spark would overwrite a column that has the name of one that its rewrite adds.
+    PortableNames.checkNoReservedNames(version.getSchema());
     return () -> new CopyOnWriteOperation(version, info.command());
   }
 

@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 /** The rules under which every engine can name each field. Stored schemas may predate them. */
 public final class PortableNames {
   private static final Pattern RESERVED_NAME =
-      Pattern.compile("(?i)__tablelog_.*|__duckdb_field_id");
+      Pattern.compile(
+          "(?i)__tablelog_.*|__duckdb_field_id|__row_(operation|id|from_source|from_target)");
 
   private PortableNames() {}
 
@@ -21,6 +22,11 @@ public final class PortableNames {
    */
   public static void checkDistinctPaths(Schema schema) {
     checkNoViolations(describeAmbiguousPaths(schema));
+  }
+
+  /** Throws {@link IllegalArgumentException} if an engine would take a field for one of its own. */
+  public static void checkNoReservedNames(Schema schema) {
+    checkNoViolations(describeReservedNames(schema));
   }
 
   static void checkSchema(Schema schema) {
@@ -40,10 +46,17 @@ public final class PortableNames {
 
   private static List<String> describeViolations(Schema schema) {
     List<String> violations = describeAmbiguousPaths(schema);
+    violations.addAll(describeReservedNames(schema));
+    return violations;
+  }
+
+  private static List<String> describeReservedNames(Schema schema) {
+    List<String> violations = new ArrayList<>();
     for (Field field : schema.getFieldsById().values()) {
       if (RESERVED_NAME.matcher(field.name()).matches()) {
         violations.add(
-            "The field name '%s' is reserved for an engine's own use".formatted(field.name()));
+            "The field name '%s' is reserved for an engine's own use; rename it"
+                .formatted(field.name()));
       }
     }
     return violations;

@@ -136,10 +136,14 @@ public final class TableDefinition implements Serializable {
   }
 
   /**
-   * Returns {@link #getImportedNames} as they are, in lower case and in upper case. Readers that
-   * compare names exactly find a field only under these spellings.
+   * Returns {@link #getImportedNames} as they are, and for a top-level column also in lower and
+   * upper case. Readers that compare names exactly find a field only under these spellings.
    */
   public List<String> getImportedSpellings(int fieldId) {
+    if (schema.getParentId(fieldId) != Schema.ROOT_ID) {
+      // Iceberg indexes every combination of spellings along a path.
+      return getImportedNames(fieldId);
+    }
     return getImportedNames(fieldId).stream()
         .flatMap(name -> Stream.of(name, Ascii.toLowerCase(name), Ascii.toUpperCase(name)))
         .distinct()

@@ -14,6 +14,7 @@ import java.util.Set;
 import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -73,6 +74,7 @@ public final class FileRules {
         "the footer declares %s rows, but the row groups have %s",
         metadata.getNum_rows(),
         footer.getRowCount());
+    footer.getRoot().children().forEach(column -> checkNesting(column, column.getName()));
     applyRule(footer, (leaf, rowGroup) -> checkEncoding(leaf, leaf.getChunkMetadata(rowGroup)));
     applyRule(
         footer, (leaf, rowGroup) -> new ChunkValidator(footer, file, leaf, rowGroup).checkValues());
@@ -113,6 +115,22 @@ public final class FileRules {
             "column '%s': %s".formatted(leaf.columnName(), e.getMessage()), e);
       }
     }
+  }
+
+  private static void checkNesting(ParquetField field, String columnName) {
+    boolean portable =
+        switch (field.shape()) {
+          case SCALAR -> true;
+          // DuckDB takes the only member of a two-level list's struct for the element.
+          case STRUCT -> !field.isRepeated() || field.children().size() > 1;
+          case LIST -> field.hasListAnnotation();
+          case MAP -> field.element().getConverted_type() != ConvertedType.MAP_KEY_VALUE;
+        };
+    checkArgument(
+        portable,
+        "column '%s' has a list or map in a legacy layout that not every engine reads; read the file with Spark, and insert its rows",
+        columnName);
+    field.children().forEach(child -> checkNesting(child, columnName));
   }
 
   private static void checkEncoding(LeafColumn leaf, ColumnMetaData chunk) {

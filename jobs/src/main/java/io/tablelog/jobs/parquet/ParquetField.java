@@ -14,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
@@ -111,9 +110,7 @@ public record ParquetField(
     if (field.children.size() != 1 || !repeated.isRepeated()) {
       return resolveStruct(field);
     }
-    ConvertedType converted = field.element.getConverted_type();
-    LogicalType logical = field.element.getLogicalType();
-    if (converted == ConvertedType.LIST || (logical != null && logical.isSetLIST())) {
+    if (field.hasListAnnotation()) {
       boolean twoLevel =
           repeated.children.size() != 1
               || repeated.children.get(0).isRepeated()
@@ -133,6 +130,11 @@ public record ParquetField(
     checkArgument(
         leafIndex < rowGroup.getColumnsSize(), "a row group lacks column '%s'", getName());
     return rowGroup.getColumns().get(leafIndex);
+  }
+
+  boolean hasListAnnotation() {
+    return element.getConverted_type() == ConvertedType.LIST
+        || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
   }
 
   boolean hasMapAnnotation() {
