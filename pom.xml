@@ -33,6 +33,7 @@
     <module>spark</module>
     <module>flink</module>
     <module>cli</module>
+    <module>testing/conformance</module>
     <module>bench</module>
     <module>bench-peers</module>
     <module>promise-check</module>
