@@ -20,7 +20,6 @@ READER_NAMES = [
     "spark",
     "spark-planned",
     "pyiceberg",
-    "pyiceberg-planned",
     "polars",
     "polars-pyiceberg",
 ]

@@ -166,7 +166,6 @@ def create_readers(uri, trino, spark):
         "spark": read_with_spark("manifests"),
         "spark-planned": read_with_spark("planned"),
         "pyiceberg": read_with_pyiceberg(open_catalog(uri)),
-        "pyiceberg-planned": read_with_pyiceberg(open_catalog(uri, plans_on_server=True)),
         "polars": read_with_polars,
         "polars-pyiceberg": partial(read_with_polars, reader_override="pyiceberg"),
     }

@@ -133,6 +133,17 @@ def create_widened(warehouse, table):
     warehouse.write_rows("append", table, pyarrow.table(wide))
 
 
+def create_widened_float(warehouse, table):
+    rows = {"x": pyarrow.array([0.1], pyarrow.float32())}
+    create_table(warehouse, table, "x float", None, rows)
+    alter_table(warehouse, table, "--widen-column=x double")
+
+
+def create_rewritten_float(warehouse, table):
+    create_widened_float(warehouse, table)
+    warehouse.run_command("compact", table, "--all")
+
+
 def create_widened_decimal(warehouse, table):
     create_table(warehouse, table, "price decimal(5,2)", None, {"price": [Decimal("1.25")]})
     alter_table(warehouse, table, "--widen-column=price decimal(20,2)")
@@ -164,6 +175,23 @@ def create_imported(warehouse, table):
     directories = ["day=2024-02-29/tag=x", "day=1969-12-31/tag=a%2Fb c"]
     directories.append("day=__HIVE_DEFAULT_PARTITION__/tag=__HIVE_DEFAULT_PARTITION__")
     import_files(warehouse, table, {f"{name}/0.parquet": rows for name in directories}, "--create")
+
+
+def create_imported_zero(warehouse, table):
+    schema = "id bigint, hour int, flag boolean, tag string, day date, price decimal(9,2)"
+    create_table(warehouse, table, schema, "hour,flag,tag,day,price")
+    files = {
+        "hour=0/flag=false/tag=/day=1970-01-01/price=0/0.parquet": {"id": [1]},
+        "hour=1/flag=true/tag=a/day=1970-01-02/price=1/0.parquet": {"ID": [2]},
+    }
+    import_files(warehouse, table, files)
+    warehouse.write_rows("append", table, pyarrow.table({"id": [3]}))
+
+
+def create_imported_doubles(warehouse, table):
+    import_files(warehouse, table, {"0.parquet": {"x": [0.0, 1.5, 2.5]}}, "--create")
+    extremes = warehouse.run_command("query", f"SELECT max(x) AS x FROM {table}")
+    assert extremes == [{"x": Decimal("2.5")}]
 
 
 def create_imported_int96(warehouse, table):
@@ -234,9 +262,13 @@ TABLES = {
         create_widened,
         [("n", "=", -2), ("x", "<", 1.0), ("part", "=", 2)],
     ),
+    "widened_float": (create_widened_float, [("x", ">", 0.1)]),
+    "rewritten_float": (create_rewritten_float, [("x", ">", 0.1)]),
     "widened_decimal": (create_widened_decimal, [("price", "=", Decimal("1.25"))]),
     "renamed": (create_renamed, RENAMED_CONDITIONS),
     "imported": (create_imported, [("id", "=", 1), ("tag", "=", "a/b c"), ("day", "=", None)]),
+    "imported_zero": (create_imported_zero, [("hour", "=", 0), ("hour", "=", None)]),
+    "imported_doubles": (create_imported_doubles, [("x", ">", 2.0)]),
     "imported_int96": (create_imported_int96, []),
     "imported_millis": (create_imported_millis, []),
     "imported_unsigned": (create_imported_unsigned, []),

@@ -5,10 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow
 import pytest
+import requests
 from polars.exceptions import SchemaError, SchemaFieldNotFoundError
-from pyarrow import ArrowTypeError
-from pydantic import ValidationError
 
+from readers import open_catalog
 from rows import count_rows
 from tables import CASES, TABLES, create_table, import_files
 
@@ -19,12 +19,7 @@ READER_DEFECTS = [
     ("trino-imported_millis:", RuntimeError, "Trino refuses milliseconds with a time zone"),
     ("spark(-planned)?-imported_unsigned:", RuntimeError, "Spark refuses unsigned integers"),
     (".*pyiceberg.*-nested:$", AssertionError, "pyiceberg returns a null list of structs as []"),
-    (
-        r"pyiceberg-planned-(\w+_partitions:($|.*IS NULL)|imported:(id|day|$))",
-        ValidationError,
-        "pyiceberg refuses a plan with a null partition value",
-    ),
-    ("pyiceberg-planned-imported:tag", ArrowTypeError, "pyiceberg does not parse a plan's dates"),
+    (".*pyiceberg-widened_float:x", AssertionError, "pyiceberg rounds the literal to a float"),
     ("polars-imported", SchemaFieldNotFoundError, "Polars' own reader ignores the name mapping"),
     ("polars-widened_decimal:", SchemaError, "Polars' own reader does not widen decimals"),
 ]
@@ -132,6 +127,28 @@ def test_reads_are_current_versions_under_writes(warehouse, all_readers, keeps_i
         assert len(set(versions)) > 2
 
 
+def test_pyiceberg_scans_the_version_that_it_loaded(warehouse):
+    create_table(warehouse, "loaded", "id bigint, tag string", None, {"id": [1], "tag": ["a"]})
+    loaded = open_catalog(warehouse.uri, plans_on_server=True).load_table("default.loaded")
+    warehouse.write_rows("append", "loaded", pyarrow.table({"id": [2], "tag": ["b"]}))
+    assert loaded.scan().to_arrow().to_pylist() == [{"id": 1, "tag": "a"}]
+    warehouse.run_command("drop", "loaded")
+    rows = {"salary": [90000], "name": ["x"]}
+    create_table(warehouse, "loaded", "salary bigint, name string", None, rows)
+    assert loaded.scan().to_arrow().to_pylist() == [{"id": 1, "tag": "a"}]
+
+
+def test_incremental_reads_are_refused(warehouse, spark):
+    create_table(warehouse, "growing", "id bigint", None, {"id": [1]}, {"id": [2]})
+    for option in ("'start-snapshot-id', '2'", "'start-timestamp', '1'"):
+        with pytest.raises(RuntimeError, match="not a parent ancestor|Cannot find snapshot"):
+            spark.run_sql(
+                "CALL manifests.system.create_changelog_view("
+                f"table => 'default.growing', options => map({option}))"
+            )
+            spark.run_sql("SELECT * FROM growing_changes")
+
+
 def test_writes_are_refused(warehouse, trino, spark):
     create_table(warehouse, "guarded", "id bigint", None, {"id": [1]})
     with pytest.raises(Exception, match="read-only"):
@@ -146,8 +163,12 @@ def test_writes_are_refused(warehouse, trino, spark):
 
 def test_export_becomes_a_plain_iceberg_table(warehouse, spark):
     create_table(warehouse, "leaving", "id bigint, tag string", "tag", {"id": [1], "tag": ["a"]})
-    location = warehouse.load_table("leaving").metadata_location
+    warehouse.run_command("alter", "leaving", "--set-property=retention=36500d")
+    response = requests.post(f"{warehouse.uri}/v1/namespaces/default/tables/leaving/export")
+    location = response.json()["metadata-location"]
     spark.run_sql(f"CALL plain.system.register_table('default.leaving', '{location}')")
     warehouse.check_rows(spark.run_sql("SELECT * FROM plain.default.leaving"), "leaving")
     spark.run_sql("INSERT INTO plain.default.leaving VALUES (2, 'b')")
+    warehouse.run_command("delete", "leaving", "--where=true", "--no-batch-id")
+    warehouse.run_command("cleanup", "leaving", "--full-sweep")
     assert spark.run_sql("SELECT sum(id) AS n FROM plain.default.leaving") == [{"n": 3}]
