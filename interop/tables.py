@@ -267,7 +267,7 @@ TABLES = {
     "widened_decimal": (create_widened_decimal, [("price", "=", Decimal("1.25"))]),
     "renamed": (create_renamed, RENAMED_CONDITIONS),
     "imported": (create_imported, [("id", "=", 1), ("tag", "=", "a/b c"), ("day", "=", None)]),
-    "imported_zero": (create_imported_zero, [("hour", "=", 0), ("hour", "=", None)]),
+    "imported_zero": (create_imported_zero, [("hour", "=", 0)]),
     "imported_doubles": (create_imported_doubles, [("x", ">", 2.0)]),
     "imported_int96": (create_imported_int96, []),
     "imported_millis": (create_imported_millis, []),

@@ -104,14 +104,20 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   }
 
   private CompletableFuture<HttpResponse> routeRequest(HttpRequest request) {
-    checkParameters(request);
+    if (!request.method().equals("DELETE")) {
+      checkParameters(request);
+    }
     String path = request.uri().getPath().substring(PATH.length());
     Matcher match = NAMESPACE_PATH.matcher(path);
     String namespace = match.matches() ? match.group("namespace") : getParameter(request, "parent");
     if (!namespace.isEmpty() && !namespace.equals(NAMESPACE)) {
+      // A client looks for a metadata table, such as default.T.files, only after a missing table.
+      boolean namesTable = match.matches() && match.group("table") != null;
       return completedFuture(
           HttpResponse.ofError(
-              404, "NoSuchNamespaceException", "The only namespace is " + NAMESPACE));
+              404,
+              namesTable ? "NoSuchTableException" : "NoSuchNamespaceException",
+              "The only namespace is " + NAMESPACE));
     } else if (!match.matches() || match.group("table") == null) {
       return completedFuture(serveCatalog(request, path, match));
     }
