@@ -15,10 +15,10 @@ options that it knew from Spark's map, and nothing looked at the rest. Catalog s
 
 ## What Spark does not pass on
 
-- `saveAsTable` in overwrite mode has the plan of `CREATE OR REPLACE TABLE AS SELECT`. Spark offers a marker interface to tell them apart, but it is new in 4.1.
-  Spark loads every registered data source for any format lookup, so implementing it would replace our version message with a linkage error.
-  We take a plan with a provider and without SQL text for `saveAsTable`. The first attempt read the text from the statement's root, which works in 4.1 and
-  fails in 4.2; the table name's node has it in both. `writeTo(...).using(...).replace()` looks the same, so it needs `overwriteSchema` for other columns.
+- `saveAsTable` in overwrite mode has the plan of `CREATE OR REPLACE TABLE AS SELECT`. A marker interface on the data source tells them apart. We first avoided it, because
+  it does not link before 4.1, and guessed from the provider and the absence of SQL text. The differential test showed that `writeTo(...).using("tablelog").replace()` then kept the old
+  partitioning. Now we use the marker, and the version check runs when the parser is built, before any format lookup. The guess remains for the default format, which has no marker.
+  It reads the SQL text from the table name's node, because in 4.2 the statement's root has none.
 - With a dynamic session mode, Delta's `saveAsTable` replaces some partitions and Iceberg's replaces all. Either guess gives some ported job
   the wrong rows, so the write must say which it means.
 - A second reference to a table in one query gets the options of the first, so a rule checks options before resolution.

@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
+import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
@@ -31,7 +32,7 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
   private final String name;
   private final TableInfo info;
   private final CreationWrite.Target target;
-  private final boolean maybeSaveAsTable;
+  private final boolean unmarkedSaveAsTable;
   private boolean hasQuery;
 
   StagedTablelogTable(
@@ -39,9 +40,10 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
     this.name = name;
     this.info = info;
     this.target = target;
-    // Spark plans saveAsTable as CREATE OR REPLACE TABLE AS SELECT, always with a provider.
-    this.maybeSaveAsTable =
-        info.properties().containsKey(TableCatalog.PROP_PROVIDER)
+    // Spark plans saveAsTable as CREATE OR REPLACE TABLE AS SELECT, and marks it only if its format
+    // is tablelog. Without a format, it has Spark's default provider and no SQL text.
+    this.unmarkedSaveAsTable =
+        "parquet".equalsIgnoreCase(info.properties().get(TableCatalog.PROP_PROVIDER))
             && ((V2CreateTablePlan) statement).name().origin().sqlText().isEmpty();
   }
 
@@ -78,8 +80,13 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
     TablelogTable existing = new TablelogTable(name, target.replaced().get());
     TableDefinition definition = existing.getTableVersion().getDefinition();
     WriteOptions options = WriteOptions.parseOptions(rawOptions);
-    checkOverwriteMode(definition, options);
-    if (options.overwritesPart() || (maybeSaveAsTable && !options.overwritesSchema())) {
+    boolean saveAsTable =
+        unmarkedSaveAsTable
+            || rawOptions.containsKey(SupportsV1OverwriteWithSaveAsTable.OPTION_NAME);
+    if (saveAsTable) {
+      checkOverwriteMode(definition, options);
+    }
+    if (options.overwritesPart() || (saveAsTable && !options.overwritesSchema())) {
       checkArgument(
           info.partitions().length == 0
               || TableDefinitions.hasSamePartitioning(definition, target.definition()),
@@ -113,8 +120,7 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
    */
   private void checkOverwriteMode(TableDefinition existing, WriteOptions options) {
     boolean dependsOnSession =
-        maybeSaveAsTable
-            && !existing.getPartitionFields().isEmpty()
+        !existing.getPartitionFields().isEmpty()
             && !options.overwritesPart()
             && !options.hasOverwriteMode("static");
     checkArgument(

@@ -20,6 +20,7 @@ import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.SupportsCatalogOptions;
+import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.internal.SQLConf;
@@ -31,11 +32,10 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * The data source {@code format("tablelog")}. Its path is the name or the location of a table in a
- * configured catalog, which supplies the servers and credentials. Spark instantiates every
- * registered data source whenever it looks one up, so this class must also load on unsupported
- * versions.
+ * configured catalog, which supplies the servers and credentials.
  */
-public final class TablelogFormat implements DataSourceRegister, SupportsCatalogOptions {
+public final class TablelogFormat
+    implements DataSourceRegister, SupportsCatalogOptions, SupportsV1OverwriteWithSaveAsTable {
   private static final Pattern CATALOG_SETTING = Pattern.compile("spark\\.sql\\.catalog\\.([^.]+)");
 
   /** A table's name in a Spark session. */

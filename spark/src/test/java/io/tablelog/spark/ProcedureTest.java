@@ -151,7 +151,7 @@ class ProcedureTest extends SparkFixture {
   @Test
   void keepsTheMatchesOfOtherFilesWhenAMatchedFileIsDeleted() {
     runSql(
-        "INSERT INTO t VALUES (7, 'a', 'old')",
+        "INSERT INTO t VALUES (7, 'z', 'old')",
         "CREATE TEMPORARY VIEW keys AS SELECT id FROM range(1, 8, 6, 1)");
     registerHook(runConcurrently("DELETE FROM t WHERE id = 7"));
     runSql(

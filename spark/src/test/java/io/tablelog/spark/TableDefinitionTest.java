@@ -159,4 +159,12 @@ class TableDefinitionTest extends SparkFixture {
         .saveAsTable("t");
     assertThat(queryRows("TABLE t")).containsExactly("3");
   }
+
+  @Test
+  void replacesTheDefinitionThroughWriteTo() {
+    runSql("CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 id, 'a' p");
+    spark.table("t").writeTo("t").using("tablelog").createOrReplace();
+    assertThat(catalog.loadTable("t").getDefinition().getPartitionFields()).isEmpty();
+    assertThat(queryRows("TABLE t")).containsExactly("1,a");
+  }
 }

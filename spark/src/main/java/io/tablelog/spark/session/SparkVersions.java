@@ -21,8 +21,9 @@ public final class SparkVersions {
     }
   }
 
-  public static UnsupportedOperationException createUnsupportedError() {
-    return new UnsupportedOperationException(
+  /** Returns an error, because Spark would hide an exception behind a message of its own. */
+  public static LinkageError createUnsupportedError() {
+    return new LinkageError(
         "tablelog-spark.jar supports Spark %s with Scala 2.13, but this is Spark %s with Scala %s"
             .formatted(
                 String.join(" and ", SUPPORTED_VERSIONS),

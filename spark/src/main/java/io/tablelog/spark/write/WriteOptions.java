@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
@@ -52,7 +53,7 @@ public final class WriteOptions {
               OptionSpec.ofChoice("isolation-level", "serializable"))
           .withOptions(FILE_OPTIONS)
           .withOptions(BatchIds.OPTIONS)
-          .withSparkOptions("path", "comment")
+          .withSparkOptions("path", "comment", SupportsV1OverwriteWithSaveAsTable.OPTION_NAME)
           .withRemedy("tables have no branches, so the rows would be published", "branch")
           .withRemedy("use the compact procedure to rewrite files", "dataChange");
 
