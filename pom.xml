@@ -27,6 +27,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>verification</module>
+    <module>rows/parquet</module>
     <module>jobs</module>
     <module>data</module>
     <module>server</module>
@@ -174,6 +175,11 @@
         <version>1.0.1</version>
       </dependency>
       <dependency>
+        <groupId>org.roaringbitmap</groupId>
+        <artifactId>RoaringBitmap</artifactId>
+        <version>1.6.23</version>
+      </dependency>
+      <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-storage</artifactId>
         <version>${project.version}</version>
@@ -201,6 +207,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-parquet</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

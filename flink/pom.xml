@@ -97,6 +97,10 @@
               </artifactSet>
               <relocations combine.children="append">
                 <relocation>
+                  <pattern>com.fasterxml.jackson</pattern>
+                  <shadedPattern>io.tablelog.shaded.com.fasterxml.jackson</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>io.airlift</pattern>
                   <shadedPattern>io.tablelog.shaded.io.airlift</shadedPattern>
                 </relocation>
@@ -115,6 +119,10 @@
                 <relocation>
                   <pattern>org.locationtech.jts</pattern>
                   <shadedPattern>io.tablelog.shaded.org.locationtech.jts</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.roaringbitmap</pattern>
+                  <shadedPattern>io.tablelog.shaded.org.roaringbitmap</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>shaded.parquet</pattern>

@@ -19,16 +19,8 @@
       <artifactId>tablelog-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-column</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-format-structures</artifactId>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-parquet</artifactId>
     </dependency>
     <dependency>
       <!-- Only for writers that use parquet-java; the connectors supply their own version. -->

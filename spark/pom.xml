@@ -94,6 +94,7 @@
                   <exclude>commons-logging:*</exclude>
                   <exclude>io.airlift:*</exclude>
                   <exclude>org.apache.parquet:*</exclude>
+                  <exclude>org.roaringbitmap:*</exclude>
                   <exclude>org.slf4j:*</exclude>
                 </excludes>
               </artifactSet>

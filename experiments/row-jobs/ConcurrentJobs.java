@@ -8,7 +8,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.DataEngine;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.JobResult;
-import io.tablelog.jobs.Transfers;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.storage.ObjectStore;

@@ -41,7 +41,8 @@ class ArchitectureTest {
           entry("core", List.of("storage")),
           entry("protocol", List.of("core")),
           entry("client", List.of("protocol", "storage-s3")),
-          entry("jobs", List.of("client")),
+          entry("rows/parquet", List.of("client")),
+          entry("jobs", List.of("rows/parquet")),
           entry("data", List.of("jobs")),
           entry("server", List.of("jobs")),
           entry("spark", List.of("jobs")),
@@ -157,10 +158,9 @@ class ArchitectureTest {
   }
 
   private static String findModule(JavaClass javaClass) {
-    return REPOSITORY
-        .relativize(Path.of(javaClass.getSource().orElseThrow().getUri()))
-        .getName(0)
-        .toString();
+    String path =
+        REPOSITORY.relativize(Path.of(javaClass.getSource().orElseThrow().getUri())).toString();
+    return path.substring(0, path.indexOf("/target/"));
   }
 
   private static Set<String> findAllowedModules(String module) {

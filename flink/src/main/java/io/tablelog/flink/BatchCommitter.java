@@ -10,7 +10,7 @@ import io.tablelog.client.SourceIdMismatchException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.file.FileList;
-import io.tablelog.jobs.Transfers;
+import io.tablelog.parquet.store.Transfers;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;

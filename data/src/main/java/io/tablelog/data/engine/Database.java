@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.parquet.store.FileStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

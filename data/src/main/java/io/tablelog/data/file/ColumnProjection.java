@@ -11,7 +11,7 @@ import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Sql;
-import io.tablelog.jobs.parquet.ParquetField;
+import io.tablelog.parquet.format.ParquetField;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -6,7 +6,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
-import io.tablelog.jobs.parquet.ValueRules;
+import io.tablelog.parquet.format.ValueRules;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

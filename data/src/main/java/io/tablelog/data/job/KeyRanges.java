@@ -12,7 +12,7 @@ import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.engine.Scalars;
 import io.tablelog.data.engine.Session;
-import io.tablelog.jobs.parquet.Bounds;
+import io.tablelog.parquet.format.Bounds;
 import java.util.List;
 
 /** Summarizes the values of a merge key as a predicate that is small enough for the log. */

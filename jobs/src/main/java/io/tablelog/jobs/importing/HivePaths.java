@@ -9,7 +9,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
-import io.tablelog.jobs.parquet.ValueRules;
+import io.tablelog.parquet.format.ValueRules;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.util.Collection;

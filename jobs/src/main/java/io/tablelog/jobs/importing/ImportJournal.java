@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.parquet.FileRules;
+import io.tablelog.parquet.format.FileRules;
 import io.tablelog.storage.ObjectInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,9 +2,9 @@ package io.tablelog.jobs.importing;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.FileStores;
 import io.tablelog.jobs.ProgressListener;
-import io.tablelog.jobs.Transfers;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectInfo;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.jobs.parquet.WriterProfile;
+import io.tablelog.parquet.format.WriterProfile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;

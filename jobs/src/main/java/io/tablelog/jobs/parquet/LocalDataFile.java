@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.format.FileRules;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;

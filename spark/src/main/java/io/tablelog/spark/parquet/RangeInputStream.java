@@ -2,7 +2,7 @@ package io.tablelog.spark.parquet;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tablelog.jobs.FileStores.StoredFile;
+import io.tablelog.parquet.store.FileStores.StoredFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;

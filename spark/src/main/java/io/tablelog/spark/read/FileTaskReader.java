@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
-import io.tablelog.jobs.Transfers;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.spark.convert.SparkValues;
 import io.tablelog.spark.parquet.RangeInputStream;
 import io.tablelog.spark.parquet.VectorizedFileReader;

@@ -1,6 +1,6 @@
 package io.tablelog.spark.session;
 
-import io.tablelog.jobs.FileStores;
+import io.tablelog.parquet.store.FileStores;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.Map;

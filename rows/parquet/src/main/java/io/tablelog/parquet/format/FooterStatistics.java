@@ -1,4 +1,4 @@
-package io.tablelog.jobs.parquet;
+package io.tablelog.parquet.format;
 
 import static io.tablelog.core.file.ColumnStatistics.UNKNOWN_COUNT;
 import static java.util.Objects.requireNonNull;

@@ -1,4 +1,4 @@
-package io.tablelog.jobs.parquet;
+package io.tablelog.parquet.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
 

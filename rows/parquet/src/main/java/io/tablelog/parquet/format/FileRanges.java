@@ -1,10 +1,10 @@
-package io.tablelog.jobs.parquet;
+package io.tablelog.parquet.format;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
-import io.tablelog.jobs.Transfers;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

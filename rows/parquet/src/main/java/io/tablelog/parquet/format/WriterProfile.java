@@ -1,4 +1,4 @@
-package io.tablelog.jobs.parquet;
+package io.tablelog.parquet.format;
 
 import java.util.HashMap;
 import java.util.Map;

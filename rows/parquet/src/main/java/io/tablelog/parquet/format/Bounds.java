@@ -1,4 +1,4 @@
-package io.tablelog.jobs.parquet;
+package io.tablelog.parquet.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.tablelog.jobs;
+package io.tablelog.parquet.store;
 
 import static java.util.Objects.requireNonNull;
 

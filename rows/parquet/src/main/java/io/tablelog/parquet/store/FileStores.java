@@ -1,4 +1,4 @@
-package io.tablelog.jobs;
+package io.tablelog.parquet.store;
 
 import io.tablelog.client.ExternalStores;
 import io.tablelog.storage.ObjectStore;
