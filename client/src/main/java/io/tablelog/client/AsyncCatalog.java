@@ -275,6 +275,7 @@ public final class AsyncCatalog {
   private String describeDelay() {
     return warehouse
         .findLastFailure()
+        .map(failure -> failure + " (warehouse " + warehouse.getLocation("") + ")")
         .orElseGet(
             () ->
                 "no response from the storage of "
