@@ -3,7 +3,7 @@ package io.tablelog.jobs;
 import io.tablelog.client.BatchId;
 
 /** A change to a table that does its work when it is committed, and then appears atomically. */
-public interface Job {
+public abstract class Job {
   /**
    * Runs the job exactly once. If {@code batch} is committed already, this reads no input and
    * returns the original version.
@@ -13,8 +13,8 @@ public interface Job {
    * @throws io.tablelog.client.CommitOutcomeUnknownException if it may have happened: run the job
    *     again with the same {@code batch}
    */
-  JobResult commitBatch(BatchId batch);
+  public abstract JobResult commitBatch(BatchId batch);
 
   /** Runs the job like {@link #commitBatch}, but a rerun applies the change a second time. */
-  JobResult commitWithoutBatchId();
+  public abstract JobResult commitWithoutBatchId();
 }

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A job on an existing table, which starts again if its lease or its schema becomes invalid. */
-public abstract class TableJob implements Job {
+public abstract class TableJob extends Job {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   protected final Table table;

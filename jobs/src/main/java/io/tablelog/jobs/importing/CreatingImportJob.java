@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Creates a table together with its imported files, so that a failure leaves no empty table. */
-final class CreatingImportJob implements Job {
+final class CreatingImportJob extends Job {
   private final Catalog catalog;
   private final String tableName;
   private final ImportSource source;
