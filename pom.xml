@@ -29,6 +29,7 @@
     <module>verification</module>
     <module>rows/parquet</module>
     <module>jobs</module>
+    <module>rows/planner</module>
     <module>data</module>
     <module>server</module>
     <module>spark</module>
@@ -212,6 +213,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-parquet</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-planner</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
       <artifactId>tablelog-jobs</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-planner</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

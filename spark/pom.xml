@@ -59,6 +59,10 @@
       <artifactId>tablelog-jobs</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-planner</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>${spark.version}</version>

@@ -1,0 +1,25 @@
+package io.tablelog.planner.engine;
+
+import java.io.Serializable;
+import java.util.List;
+
+/** Runs the planner's tasks on an engine's threads or machines. Small rounds do not use it. */
+public interface Execution {
+  /** Returns the number of tasks that can run at once. */
+  int getParallelism();
+
+  /** Returns the size of the largest source that the driver and each executor can hold. */
+  long getMaxBroadcastByteCount();
+
+  /** Makes {@code value} available to tasks and to the driver, until the statement is closed. */
+  <T extends Serializable> SerializableSupplier<T> broadcastValue(T value);
+
+  /**
+   * Runs {@code tasks}, and returns their results in order. A task may run more than once, also
+   * concurrently.
+   *
+   * @param description what the tasks do, for progress reports
+   */
+  <T extends Serializable> List<T> runTasks(
+      String description, List<SerializableSupplier<T>> tasks);
+}

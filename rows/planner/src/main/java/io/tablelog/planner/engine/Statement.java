@@ -1,0 +1,35 @@
+package io.tablelog.planner.engine;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import java.util.Optional;
+
+/**
+ * One attempt at a MERGE, UPDATE or DELETE, bound to the schema of one transaction. An UPDATE or a
+ * DELETE is a merge with no source, whose WHERE clause acts as a NOT MATCHED BY SOURCE condition.
+ *
+ * <p>The planner uses a statement only in the driver, and closes it when the attempt ends.
+ */
+public interface Statement extends AutoCloseable {
+  RowEngine getEngine();
+
+  Execution getExecution();
+
+  /** Returns the source of a merge. */
+  Optional<Source> findSource();
+
+  /** Returns the target rows that change unless a source row matches them. */
+  Selection getSelection();
+
+  /**
+   * Returns a predicate that matches every row of the target that the statement reads a second
+   * time, in its source or in a subquery. Such a read must use the transaction's read version. If
+   * one of these rows changes, the planner prepares and runs the statement again.
+   */
+  default Predicate getOtherReads() {
+    return Predicates.alwaysFalse();
+  }
+
+  @Override
+  void close();
+}
