@@ -40,6 +40,15 @@ class WriteTest extends SparkFixture {
   }
 
   @Test
+  void emptiesUnpartitionedTableInDynamicOverwriteWithoutRows() {
+    runSql(
+        "CREATE TABLE unpartitioned AS SELECT id FROM range(3)",
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic",
+        "INSERT OVERWRITE unpartitioned SELECT id FROM unpartitioned WHERE id > 5");
+    assertThat(queryRows("SELECT * FROM unpartitioned")).isEmpty();
+  }
+
+  @Test
   void overwritesPartitionsAndTables() {
     runSql("INSERT OVERWRITE t PARTITION (p = 'a') VALUES (5, 50)");
     assertRows("5,a,50", "3,b,30", "4,null,40");

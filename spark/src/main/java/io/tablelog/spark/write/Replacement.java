@@ -55,6 +55,10 @@ interface Replacement {
     @Override
     public List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles) {
       List<Field> fields = transaction.getDefinition().getPartitionFields();
+      if (fields.isEmpty()) {
+        // As in Delta Lake, the mode applies only to partitioned tables, even for an empty write.
+        return transaction.scanFiles(Predicates.alwaysTrue());
+      }
       return transaction.scanFiles(
           Predicates.or(
               writtenFiles.stream()
