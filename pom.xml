@@ -40,6 +40,7 @@
     <module>bench-peers</module>
     <module>promise-check</module>
     <module>testing/upgrade</module>
+    <module>testing/spark-differential</module>
     <module>consumer-check</module>
     <module>architecture</module>
   </modules>
