@@ -3,22 +3,13 @@ package io.tablelog.parquet.format;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import com.github.luben.zstd.Zstd;
-import com.google.common.io.ByteStreams;
-import io.airlift.compress.Decompressor;
-import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.lz4.Lz4HadoopStreams;
-import io.airlift.compress.snappy.SnappyDecompressor;
-import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.zip.GZIPInputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
@@ -36,14 +27,9 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
-import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Type.Repetition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +46,7 @@ final class ColumnChunkReader implements PageReader, Closeable {
   /** Opens a chunk for one pass over its values. */
   ColumnChunkReader(FileRanges file, LeafColumn leaf, RowGroup rowGroup) throws IOException {
     this.chunk = leaf.getChunkMetadata(rowGroup);
-    this.column = describeColumn(leaf);
+    this.column = leaf.createDescriptor();
     this.input = file.openChunk(chunk);
   }
 
@@ -118,20 +104,6 @@ final class ColumnChunkReader implements PageReader, Closeable {
             .allMatch(pages -> convertEncoding(pages.getEncoding()).usesDictionary());
   }
 
-  private static ColumnDescriptor describeColumn(LeafColumn leaf) {
-    SchemaElement element = leaf.field().element();
-    PrimitiveTypeName typeName =
-        element.getType() == Type.BYTE_ARRAY
-            ? PrimitiveTypeName.BINARY
-            : PrimitiveTypeName.valueOf(element.getType().name());
-    return new ColumnDescriptor(
-        new String[] {leaf.columnName()},
-        new PrimitiveType(
-            Repetition.OPTIONAL, typeName, element.getType_length(), element.getName()),
-        leaf.maxRepetitionLevel(),
-        leaf.maxDefinitionLevel());
-  }
-
   /** Returns the current integer or byte array, in the encoding of a statistic. */
   static byte[] encodeValue(ColumnReader values) {
     return switch (values.getDescriptor().getPrimitiveType().getPrimitiveTypeName()) {
@@ -156,7 +128,7 @@ final class ColumnChunkReader implements PageReader, Closeable {
         return null;
       }
       return new DictionaryPage(
-          decompressPage(page, 0),
+          BytesInput.from(decompressPage(page)),
           header.getDictionary_page_header().getNum_values(),
           convertEncoding(header.getDictionary_page_header().getEncoding()));
     } catch (IOException e) {
@@ -186,7 +158,7 @@ final class ColumnChunkReader implements PageReader, Closeable {
     checkArgument(header.isSetData_page_header(), "a page has type %s", header.getType());
     DataPageHeader data = header.getData_page_header();
     return new DataPageV1(
-        decompressPage(page, 0),
+        BytesInput.from(decompressPage(page)),
         data.getNum_values(),
         header.getUncompressed_page_size(),
         null,
@@ -197,7 +169,7 @@ final class ColumnChunkReader implements PageReader, Closeable {
 
   private DataPage readPageV2(StoredPage page) throws IOException {
     DataPageHeaderV2 data = page.header().getData_page_header_v2();
-    byte[] body = page.body();
+    byte[] body = decompressPage(page);
     int repetitionLength = data.getRepetition_levels_byte_length();
     int levelsLength = repetitionLength + data.getDefinition_levels_byte_length();
     return DataPageV2.uncompressed(
@@ -207,9 +179,7 @@ final class ColumnChunkReader implements PageReader, Closeable {
         BytesInput.from(body, 0, repetitionLength),
         BytesInput.from(body, repetitionLength, data.getDefinition_levels_byte_length()),
         convertEncoding(data.getEncoding()),
-        data.isIs_compressed()
-            ? decompressPage(page, levelsLength)
-            : BytesInput.from(body, levelsLength, body.length - levelsLength),
+        BytesInput.from(body, levelsLength, body.length - levelsLength),
         null);
   }
 
@@ -217,43 +187,10 @@ final class ColumnChunkReader implements PageReader, Closeable {
     return Encoding.valueOf(encoding.name());
   }
 
-  /** Decompresses the body of {@code page} from {@code offset} on. */
-  private BytesInput decompressPage(StoredPage page, int offset) throws IOException {
-    byte[] bytes = Arrays.copyOfRange(page.body(), offset, page.body().length);
-    int length = page.header().getUncompressed_page_size() - offset;
-    if (length == 0) {
-      return BytesInput.empty();
-    }
-    return BytesInput.from(
-        switch (chunk.getCodec()) {
-          case UNCOMPRESSED -> bytes;
-          case SNAPPY -> decompressBlock(new SnappyDecompressor(), bytes, length);
-          case LZ4_RAW -> decompressBlock(new Lz4Decompressor(), bytes, length);
-          case ZSTD -> Zstd.decompress(bytes, length);
-          case GZIP -> readStream(new GZIPInputStream(new ByteArrayInputStream(bytes)), length);
-          case LZ4 ->
-              readStream(
-                  new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(bytes)),
-                  length);
-          case BROTLI, LZO ->
-              throw new IllegalArgumentException(
-                  "values compressed with %s cannot be checked; write the file with another codec"
-                      .formatted(chunk.getCodec()));
-        });
-  }
-
-  private static byte[] decompressBlock(Decompressor decompressor, byte[] bytes, int length) {
-    byte[] output = new byte[length];
-    decompressor.decompress(bytes, 0, bytes.length, output, 0, length);
-    return output;
-  }
-
-  private static byte[] readStream(InputStream stream, int length) throws IOException {
-    try (stream) {
-      byte[] output = new byte[length];
-      ByteStreams.readFully(stream, output);
-      return output;
-    }
+  private byte[] decompressPage(StoredPage page) throws IOException {
+    byte[] body = new byte[page.header().getUncompressed_page_size()];
+    page.decompressBody(chunk.getCodec(), body);
+    return body;
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
+import io.tablelog.parquet.store.ByteRange;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
@@ -22,11 +23,16 @@ public interface FileRanges {
 
   /** Opens the pages of {@code chunk}. */
   default InputStream openChunk(ColumnMetaData chunk) throws IOException {
+    ByteRange range = getChunkRange(chunk);
+    return openRange(range.offset(), range.getLength());
+  }
+
+  static ByteRange getChunkRange(ColumnMetaData chunk) {
     long offset =
         chunk.getDictionary_page_offset() > 0
             ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
             : chunk.getData_page_offset();
-    return openRange(offset, chunk.getTotal_compressed_size());
+    return ByteRange.ofLength(offset, chunk.getTotal_compressed_size());
   }
 
   static FileRanges ofFile(Path path) {

@@ -5,12 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type.Repetition;
 
 /**
  * A scalar at any depth of a Parquet schema, with what a reader of its pages needs.
@@ -19,7 +23,7 @@ import org.apache.parquet.format.Type;
  * @param columnIndex the index of that column
  * @param enclosingKeys the map keys that are, or contain, this scalar
  */
-record LeafColumn(
+public record LeafColumn(
     ParquetField field,
     String columnName,
     int columnIndex,
@@ -30,7 +34,7 @@ record LeafColumn(
   record MapKey(ParquetField field, int entryRepetitionLevel) {}
 
   /** Lists the scalars of a footer's schema, in the order of their column chunks. */
-  static List<LeafColumn> listLeaves(List<SchemaElement> elements) {
+  public static List<LeafColumn> listLeaves(List<SchemaElement> elements) {
     List<LeafColumn> leaves = new ArrayList<>();
     ParquetField root = ParquetField.parseGroups(elements);
     for (int index = 0; index < root.children().size(); index++) {
@@ -67,11 +71,26 @@ record LeafColumn(
         keys.build());
   }
 
-  ColumnMetaData getChunkMetadata(RowGroup rowGroup) {
+  public ColumnMetaData getChunkMetadata(RowGroup rowGroup) {
     ColumnChunk chunk = field.getChunk(rowGroup);
     checkArgument(
         chunk.isSetMeta_data(), "a column chunk is encrypted, or has no metadata in the footer");
     return chunk.getMeta_data();
+  }
+
+  /** Describes the column for the decoders of parquet-java. */
+  public ColumnDescriptor createDescriptor() {
+    SchemaElement element = field.element();
+    PrimitiveTypeName typeName =
+        element.getType() == Type.BYTE_ARRAY
+            ? PrimitiveTypeName.BINARY
+            : PrimitiveTypeName.valueOf(element.getType().name());
+    return new ColumnDescriptor(
+        new String[] {columnName},
+        new PrimitiveType(
+            Repetition.OPTIONAL, typeName, element.getType_length(), element.getName()),
+        maxRepetitionLevel,
+        maxDefinitionLevel);
   }
 
   boolean isInt96() {

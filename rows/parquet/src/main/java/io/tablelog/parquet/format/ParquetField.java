@@ -126,7 +126,7 @@ public record ParquetField(
   }
 
   /** Returns the column chunk of this scalar. */
-  ColumnChunk getChunk(RowGroup rowGroup) {
+  public ColumnChunk getChunk(RowGroup rowGroup) {
     checkArgument(
         leafIndex < rowGroup.getColumnsSize(), "a row group lacks column '%s'", getName());
     return rowGroup.getColumns().get(leafIndex);

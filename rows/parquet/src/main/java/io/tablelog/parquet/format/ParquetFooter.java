@@ -6,6 +6,9 @@ import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.store.ByteRange;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.RangeReader;
 import io.tablelog.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -48,7 +51,7 @@ public final class ParquetFooter {
   public static ParquetFooter readFile(Path path) {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       long byteCount = file.length();
-      byte[] trailer = readTail(file, (int) Math.min(byteCount, TRAILER_BYTE_COUNT));
+      ByteBuffer trailer = readTail(file, (int) Math.min(byteCount, TRAILER_BYTE_COUNT));
       return parseTail(
           path.toString(),
           readTail(file, getTailLength(path.toString(), trailer, byteCount)),
@@ -61,34 +64,38 @@ public final class ParquetFooter {
   /** Reads the footer of an object of {@code byteCount} bytes, usually with one request. */
   public static CompletableFuture<ParquetFooter> readObject(
       ObjectStore store, String key, long byteCount) {
-    String location = store.getLocation(key);
-    int firstLength = (int) Math.min(byteCount, FIRST_READ_BYTE_COUNT);
-    return store
-        .getRange(key, byteCount - firstLength, firstLength)
+    return readObject(new RangeReader(new FileStores.StoredFile(store, key)), byteCount);
+  }
+
+  /** Like {@link #readObject(ObjectStore, String, long)}, without a request for cached bytes. */
+  public static CompletableFuture<ParquetFooter> readObject(RangeReader object, long byteCount) {
+    String location = object.getLocation();
+    return object
+        .readRange(new ByteRange(Math.max(0, byteCount - FIRST_READ_BYTE_COUNT), byteCount))
         .thenCompose(
             tail -> {
               int length = getTailLength(location, tail, byteCount);
-              return length <= tail.length
+              return length <= tail.limit()
                   ? CompletableFuture.completedFuture(tail)
-                  : store.getRange(key, byteCount - length, length);
+                  : object.readRange(new ByteRange(byteCount - length, byteCount));
             })
         .thenApply(tail -> parseTail(location, tail, byteCount));
   }
 
-  private static byte[] readTail(RandomAccessFile file, int length) throws IOException {
+  private static ByteBuffer readTail(RandomAccessFile file, int length) throws IOException {
     byte[] tail = new byte[length];
     file.seek(file.length() - length);
     file.readFully(tail);
-    return tail;
+    return ByteBuffer.wrap(tail);
   }
 
-  private static int getTailLength(String location, byte[] tail, long byteCount) {
-    ByteBuffer buffer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
+  private static int getTailLength(String location, ByteBuffer tail, long byteCount) {
+    ByteBuffer buffer = tail.order(ByteOrder.LITTLE_ENDIAN);
     checkArgument(
-        tail.length >= TRAILER_BYTE_COUNT && buffer.getInt(tail.length - 4) == MAGIC,
+        tail.limit() >= TRAILER_BYTE_COUNT && buffer.getInt(tail.limit() - 4) == MAGIC,
         "%s is not a Parquet file, or is truncated or encrypted: it does not end with PAR1",
         location);
-    int length = buffer.getInt(tail.length - TRAILER_BYTE_COUNT) + TRAILER_BYTE_COUNT;
+    int length = buffer.getInt(tail.limit() - TRAILER_BYTE_COUNT) + TRAILER_BYTE_COUNT;
     checkArgument(
         length > TRAILER_BYTE_COUNT && length < byteCount,
         "%s has an invalid footer length",
@@ -96,11 +103,14 @@ public final class ParquetFooter {
     return length;
   }
 
-  private static ParquetFooter parseTail(String location, byte[] tail, long byteCount) {
+  private static ParquetFooter parseTail(String location, ByteBuffer tail, long byteCount) {
     int length = getTailLength(location, tail, byteCount);
     try {
       InputStream input =
-          new ByteArrayInputStream(tail, tail.length - length, length - TRAILER_BYTE_COUNT);
+          new ByteArrayInputStream(
+              tail.array(),
+              tail.arrayOffset() + tail.limit() - length,
+              length - TRAILER_BYTE_COUNT);
       return new ParquetFooter(Util.readFileMetaData(input), byteCount);
     } catch (IOException | RuntimeException e) {
       throw new IllegalArgumentException(
@@ -125,7 +135,8 @@ public final class ParquetFooter {
     return writer;
   }
 
-  FileMetaData getMetadata() {
+  /** Returns the decoded footer, which the caller must not modify. */
+  public FileMetaData getMetadata() {
     return metadata;
   }
 

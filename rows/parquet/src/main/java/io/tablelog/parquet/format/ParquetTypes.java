@@ -67,7 +67,7 @@ public final class ParquetTypes {
   }
 
   /** Returns the factor that converts an INT64 timestamp to microseconds. */
-  static long getMicrosPerUnit(SchemaElement element) {
+  public static long getMicrosPerUnit(SchemaElement element) {
     return findConvertedType(element) == ConvertedType.TIMESTAMP_MILLIS ? 1000 : 1;
   }
 
@@ -85,7 +85,7 @@ public final class ParquetTypes {
                 });
   }
 
-  static boolean isUnsigned(SchemaElement element) {
+  public static boolean isUnsigned(SchemaElement element) {
     ConvertedType converted = findConvertedType(element);
     return converted != null && converted.name().startsWith("UINT");
   }

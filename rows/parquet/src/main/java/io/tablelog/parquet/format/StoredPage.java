@@ -5,17 +5,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
 /** A page of a column chunk, before decompression. */
-record StoredPage(PageHeader header, byte[] body) {
+public record StoredPage(PageHeader header, byte[] body) {
   /**
    * Reads the next page of {@code input}.
    *
    * @throws IllegalArgumentException if the page is truncated or differs from its checksum
    */
-  static StoredPage readPage(InputStream input) throws IOException {
+  public static StoredPage readPage(InputStream input) throws IOException {
     PageHeader header = Util.readPageHeader(input);
     byte[] body = input.readNBytes(header.getCompressed_page_size());
     checkArgument(body.length == header.getCompressed_page_size(), "a page is truncated");
@@ -31,8 +33,33 @@ record StoredPage(PageHeader header, byte[] body) {
     return new StoredPage(header, body);
   }
 
+  /** Writes the uncompressed page to the start of {@code output}. */
+  public void decompressBody(CompressionCodec codec, byte[] output) throws IOException {
+    DataPageHeaderV2 version2 = header.getData_page_header_v2();
+    // A page of version 2 starts with its levels, which are never compressed.
+    int levelsLength =
+        version2 == null
+            ? 0
+            : version2.getRepetition_levels_byte_length()
+                + version2.getDefinition_levels_byte_length();
+    int valuesLength = header.getUncompressed_page_size() - levelsLength;
+    if (valuesLength > 0) {
+      boolean isCompressed = version2 == null || version2.isIs_compressed();
+      PageCodecs.decompressPage(
+          isCompressed ? codec : CompressionCodec.UNCOMPRESSED,
+          body,
+          levelsLength,
+          output,
+          valuesLength);
+    }
+    if (levelsLength > 0) {
+      System.arraycopy(output, 0, output, levelsLength, valuesLength);
+      System.arraycopy(body, 0, output, 0, levelsLength);
+    }
+  }
+
   /** Returns the number of the chunk's values, nulls included, that this page holds. */
-  int getValueCount() {
+  public int getValueCount() {
     if (header.isSetData_page_header_v2()) {
       return header.getData_page_header_v2().getNum_values();
     }

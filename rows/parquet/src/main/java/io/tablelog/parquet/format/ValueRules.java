@@ -32,10 +32,15 @@ public final class ValueRules {
   }
 
   static void checkString(byte[] bytes) {
-    if (!Utf8.isWellFormed(bytes)) {
+    checkString(bytes, 0, bytes.length);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the range of {@code bytes} is UTF-8. */
+  public static void checkString(byte[] bytes, int offset, int length) {
+    if (!Utf8.isWellFormed(bytes, offset, length)) {
       throw new IllegalArgumentException(
           "a string that starts with the bytes 0x%s is not valid UTF-8; repair it, or use a binary column"
-              .formatted(HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, 32))));
+              .formatted(HexFormat.of().formatHex(bytes, offset, offset + Math.min(length, 32))));
     }
   }
 

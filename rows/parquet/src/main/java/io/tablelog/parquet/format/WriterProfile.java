@@ -8,7 +8,7 @@ import org.apache.parquet.format.FileMetaData;
 /** What a footer reveals about the program that wrote the file, and so about its values. */
 public final class WriterProfile {
   private static final Pattern NUMERIC_DECIMAL_WRITERS =
-      Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB");
+      Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB|tablelog");
   private static final Pattern OLD_DUCKDB = Pattern.compile("DuckDB($| version v[01]\\.)");
   private static final Pattern LEGACY_SPARK = Pattern.compile("[12]\\.");
   private static final Pattern LEGACY_INT96_SPARK = Pattern.compile("[12]\\.|3\\.0\\.");

@@ -1,0 +1,220 @@
+package io.tablelog.parquet.write;
+
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.write.ChunkEncoder.WrittenChunk;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one Parquet file, with Zstandard, page checksums and page indexes. Not thread-safe. It
+ * throws {@link IllegalArgumentException} for a value that {@link ValueRules} or the schema
+ * forbids.
+ */
+public final class FileEncoder {
+  private static final byte[] MAGIC = {'P', 'A', 'R', '1'};
+
+  /** parquet-java ignores some statistics unless the writer's name has this form. */
+  private static final String CREATED_BY = "tablelog version 1.0.0 (build 1)";
+
+  /** Row groups are the unit by which engines split a file among threads. */
+  private static final int MAX_GROUP_ROW_COUNT = 1_000_000;
+
+  private static final long MAX_GROUP_BYTE_COUNT = 64 << 20;
+
+  /** The approximate size in memory of an empty chunk's encoder, or of a chunk's metadata. */
+  private static final int CHUNK_OVERHEAD_BYTE_COUNT = 1024;
+
+  private final FileSchema schema;
+  private final FileContent content;
+  private final List<ColumnEncoder> columns = new ArrayList<>();
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final List<WrittenChunk> writtenChunks = new ArrayList<>();
+  private long rowCount;
+  private int groupRowCount;
+  private long encodedByteCount;
+  private long bufferedByteCount;
+
+  /** Creates an encoder that uses {@code temporaryDirectory} only for a large file. */
+  public FileEncoder(FileSchema schema, Path temporaryDirectory) {
+    this.schema = schema;
+    this.content = new FileContent(temporaryDirectory);
+    content.appendBytes(MAGIC);
+  }
+
+  /** Writes the rows of {@code batch}, whose first columns are those of the schema. */
+  public void writeBatch(RowBatch batch) throws IOException {
+    writeRows(batch, null, 0, batch.getRowCount());
+  }
+
+  /** Completes the file in the temporary directory. The caller deletes it. */
+  public Path finishLocalFile() throws IOException {
+    writeFooter();
+    return content.spillBytes();
+  }
+
+  /** Deletes what was written so far. */
+  public void discardFile() {
+    content.discardContent();
+  }
+
+  /** Writes the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes. */
+  void writeRows(RowBatch batch, int @Nullable [] indexes, int start, int end) throws IOException {
+    if (columns.isEmpty()) {
+      Iterator<FileSchema.Leaf> leaves = schema.getLeaves().iterator();
+      schema.getColumns().forEach(field -> columns.add(new ColumnEncoder(field, leaves)));
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      columns.get(index).writeValues(batch.getColumn(index), indexes, start, end);
+    }
+    rowCount += end - start;
+    groupRowCount += end - start;
+    measureRowGroup();
+    if (groupRowCount >= MAX_GROUP_ROW_COUNT || encodedByteCount >= MAX_GROUP_BYTE_COUNT) {
+      spillRowGroup();
+    }
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of the file so far, without the pages that are not encoded yet. */
+  long getByteCount() {
+    return content.getByteCount() + encodedByteCount;
+  }
+
+  /** Returns the memory that {@link #spillRowGroup} releases. */
+  long getBufferedByteCount() {
+    return bufferedByteCount;
+  }
+
+  /** Returns the memory that only finishing the file releases. */
+  long getMetadataByteCount() {
+    return (long) CHUNK_OVERHEAD_BYTE_COUNT * (schema.getLeaves().size() + writtenChunks.size());
+  }
+
+  /** Ends the current row group, and moves it to the temporary file. */
+  void spillRowGroup() throws IOException {
+    finishRowGroup();
+    content.spillBytes();
+  }
+
+  /** Completes the file, and returns its content. */
+  @CanIgnoreReturnValue
+  FileContent writeFooter() throws IOException {
+    finishRowGroup();
+    ByteArrayOutputStream tail = new ByteArrayOutputStream();
+    writePageIndexes(tail);
+    int footerStart = tail.size();
+    Util.writeFileMetaData(
+        new FileMetaData(1, schema.getElements(), rowCount, rowGroups)
+            .setCreated_by(CREATED_BY)
+            .setColumn_orders(
+                Collections.nCopies(
+                    schema.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
+        tail);
+    tail.writeBytes(Ints.toByteArray(Integer.reverseBytes(tail.size() - footerStart)));
+    tail.writeBytes(MAGIC);
+    content.appendBytes(tail.toByteArray());
+    return content;
+  }
+
+  /** Describes the completed file, with statistics of its top-level scalar columns. */
+  DataFile describeFile(TableDefinition definition, String path, Partition partition) {
+    DataFile.Builder file =
+        DataFile.builder()
+            .setPath(path)
+            .setPartition(partition)
+            .setByteCount(content.getByteCount())
+            .setRowCount(rowCount);
+    List<FileSchema.Leaf> leaves = schema.getLeaves();
+    for (int leafIndex = 0; leafIndex < leaves.size(); leafIndex++) {
+      Field field = leaves.get(leafIndex).field();
+      // The partition value already is the exact statistic of a partition column.
+      if (leaves.get(leafIndex).path().size() == 1
+          && definition.getSchema().findField(field.id()).isPresent()
+          && partition.indexOf(field.id()) < 0) {
+        ValueStatistics statistics = ValueStatistics.EMPTY;
+        for (int index = leafIndex; index < writtenChunks.size(); index += leaves.size()) {
+          statistics = statistics.mergeWith(writtenChunks.get(index).statistics());
+        }
+        file.addStatistics(statistics.toColumnStatistics(field));
+      }
+    }
+    return file.build();
+  }
+
+  private void measureRowGroup() {
+    encodedByteCount = 0;
+    bufferedByteCount = 0;
+    for (ColumnEncoder column : columns) {
+      for (ChunkEncoder chunk : column.getChunks()) {
+        encodedByteCount += chunk.getEncodedByteCount();
+        bufferedByteCount += chunk.getBufferedByteCount();
+      }
+    }
+  }
+
+  private void finishRowGroup() throws IOException {
+    if (groupRowCount == 0) {
+      return;
+    }
+    RowGroup group =
+        new RowGroup(new ArrayList<>(), 0, groupRowCount).setFile_offset(content.getByteCount());
+    for (ColumnEncoder column : columns) {
+      for (WrittenChunk chunk : column.writeChunks(content)) {
+        ColumnMetaData metadata = chunk.metadata().getMeta_data();
+        group.setTotal_byte_size(
+            group.getTotal_byte_size() + metadata.getTotal_uncompressed_size());
+        group.addToColumns(chunk.metadata());
+        writtenChunks.add(chunk);
+      }
+    }
+    rowGroups.add(group.setTotal_compressed_size(content.getByteCount() - group.getFile_offset()));
+    columns.clear();
+    groupRowCount = 0;
+    measureRowGroup();
+  }
+
+  /**
+   * Writes the offset indexes last, so that the request for the footer usually returns them too.
+   */
+  private void writePageIndexes(ByteArrayOutputStream tail) throws IOException {
+    for (WrittenChunk chunk : writtenChunks) {
+      if (chunk.columnIndex() != null) {
+        int start = tail.size();
+        Util.writeColumnIndex(chunk.columnIndex(), tail);
+        chunk
+            .metadata()
+            .setColumn_index_offset(content.getByteCount() + start)
+            .setColumn_index_length(tail.size() - start);
+      }
+    }
+    for (WrittenChunk chunk : writtenChunks) {
+      int start = tail.size();
+      Util.writeOffsetIndex(chunk.offsetIndex(), tail);
+      chunk
+          .metadata()
+          .setOffset_index_offset(content.getByteCount() + start)
+          .setOffset_index_length(tail.size() - start);
+    }
+  }
+}

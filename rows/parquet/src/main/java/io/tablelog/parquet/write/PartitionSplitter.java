@@ -1,0 +1,102 @@
+package io.tablelog.parquet.write;
+
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.batch.ScalarVector;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Groups the rows of a batch by partition, and keeps their order within each. */
+final class PartitionSplitter {
+  private final List<Field> partitionFields;
+  private final int[] columnIndexes;
+
+  /**
+   * Receives the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes.
+   */
+  @FunctionalInterface
+  interface RowSink {
+    void writeRows(
+        Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end)
+        throws IOException;
+  }
+
+  PartitionSplitter(TableDefinition definition) {
+    this.partitionFields = definition.getPartitionFields();
+    this.columnIndexes =
+        partitionFields.stream().mapToInt(definition.getSchema().getFields()::indexOf).toArray();
+  }
+
+  /** Splits a batch that is not empty. */
+  void splitBatch(RowBatch batch, RowSink sink) throws IOException {
+    ScalarVector[] keys = new ScalarVector[columnIndexes.length];
+    Arrays.setAll(keys, index -> (ScalarVector) batch.getColumn(columnIndexes[index]));
+    int rowCount = batch.getRowCount();
+    int equalCount = keys.length == 0 ? rowCount : 1;
+    while (equalCount < rowCount && haveEqualKeys(keys, 0, equalCount)) {
+      equalCount++;
+    }
+    if (equalCount == rowCount) {
+      sink.writeRows(createPartition(keys, 0), batch, null, 0, rowCount);
+      return;
+    }
+    int[] nextRows = linkEqualRows(keys, rowCount);
+    boolean[] isWritten = new boolean[rowCount];
+    int[] indexes = new int[rowCount];
+    for (int first = 0; first < rowCount; first++) {
+      if (!isWritten[first]) {
+        int count = 0;
+        for (int row = first; row >= 0; row = nextRows[row]) {
+          isWritten[row] = true;
+          indexes[count++] = row;
+        }
+        sink.writeRows(createPartition(keys, first), batch, indexes, 0, count);
+      }
+    }
+  }
+
+  /** Returns for each row the index of the next row with the same key, or -1. */
+  private static int[] linkEqualRows(ScalarVector[] keys, int rowCount) {
+    int[] nextRows = new int[rowCount];
+    int[] slots = new int[Integer.highestOneBit(rowCount) * 4];
+    Arrays.fill(slots, -1);
+    for (int row = rowCount - 1; row >= 0; row--) {
+      int hash = 0;
+      for (ScalarVector key : keys) {
+        hash = 31 * hash + (key.isNull(row) ? 0 : key.hashValue(row));
+      }
+      int slot = hash & (slots.length - 1);
+      while (slots[slot] >= 0 && !haveEqualKeys(keys, row, slots[slot])) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      nextRows[row] = slots[slot];
+      slots[slot] = row;
+    }
+    return nextRows;
+  }
+
+  private static boolean haveEqualKeys(ScalarVector[] keys, int row, int otherRow) {
+    for (ScalarVector key : keys) {
+      if (key.isNull(row) != key.isNull(otherRow)
+          || (!key.isNull(row) && !key.isIdentical(row, key, otherRow))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Partition createPartition(ScalarVector[] keys, int row) {
+    Partition partition = Partition.EMPTY;
+    for (int index = 0; index < keys.length; index++) {
+      partition =
+          partition.appendValue(
+              partitionFields.get(index).id(),
+              keys[index].isNull(row) ? null : keys[index].getValue(row));
+    }
+    return partition;
+  }
+}

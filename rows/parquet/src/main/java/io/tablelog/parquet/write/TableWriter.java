@@ -1,0 +1,221 @@
+package io.tablelog.parquet.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.format.RowLineage;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows to the data files of their partitions, and uploads each finished file in the
+ * background. Not thread-safe. After an exception it must only be closed.
+ *
+ * <p>The files of one partition hold its rows in the order in which they were written. A value that
+ * the table cannot hold causes an {@link IllegalArgumentException}, possibly in a later call.
+ */
+public final class TableWriter implements AutoCloseable {
+  private static final int MAX_UPLOAD_COUNT = 32;
+  private static final int MAX_PENDING_BYTE_COUNT = 1 << 20;
+  private static final int SIZE_CHECK_ROW_COUNT = 8;
+  private static final int MAX_EXPECTED_COMPRESSION_RATIO = 4;
+
+  private final TableDefinition definition;
+  private final ObjectStore store;
+  private final Supplier<String> allocatePath;
+  private final WriterOptions options;
+  private final FileSchema schema;
+  private final PartitionSplitter splitter;
+  private final RowBatch pendingRows;
+  private final Map<Partition, FileEncoder> openFiles = new LinkedHashMap<>(16, 0.75f, true);
+  private final Deque<CompletableFuture<Void>> uploads = new ArrayDeque<>();
+  private final List<DataFile> finishedFiles = new ArrayList<>();
+  private long bufferedByteCount;
+  private long metadataByteCount;
+
+  /** Creates a writer to a table's {@code store}, which must retry failed requests. */
+  public TableWriter(
+      TableDefinition definition,
+      ObjectStore store,
+      Supplier<String> allocatePath,
+      WriterOptions options) {
+    List<Field> columns = definition.getSchema().getFields();
+    this.definition = definition;
+    this.store = store;
+    this.allocatePath = allocatePath;
+    this.options = options;
+    this.schema =
+        new FileSchema(options.hasLineage() ? RowLineage.appendColumns(columns) : columns);
+    this.splitter = new PartitionSplitter(definition);
+    this.pendingRows = new RowBatch(schema.getColumns());
+  }
+
+  /** Returns the table's columns, followed by those of {@link RowLineage} if they are written. */
+  public List<Field> getColumns() {
+    return schema.getColumns();
+  }
+
+  /**
+   * Writes a row of {@link #getColumns}, with the objects that {@link
+   * io.tablelog.parquet.batch.ColumnVector} describes.
+   */
+  public void writeRow(@Nullable Object[] row) {
+    writeRow(row, RowBatch::appendRow);
+  }
+
+  /** Writes a row in an engine's own representation, which {@code appendRow} adds to a batch. */
+  public <T> void writeRow(T row, BiConsumer<RowBatch, T> appendRow) {
+    appendRow.accept(pendingRows, row);
+    int rowCount = pendingRows.getRowCount();
+    if (rowCount % SIZE_CHECK_ROW_COUNT == 0
+        && pendingRows.getByteCount() >= MAX_PENDING_BYTE_COUNT) {
+      flushPendingRows();
+    }
+  }
+
+  /** Writes a batch that starts with {@link #getColumns}. The caller may reuse it afterwards. */
+  public void writeBatch(RowBatch batch) {
+    flushPendingRows();
+    encodeBatch(batch);
+  }
+
+  /** Finishes the open files, so that later rows go to new ones. */
+  public void finishOpenFiles() {
+    flushPendingRows();
+    try {
+      for (Partition partition : List.copyOf(openFiles.keySet())) {
+        finishFile(partition);
+      }
+    } catch (IOException e) {
+      throw explainFailure(e);
+    }
+  }
+
+  /**
+   * Returns the files since the previous call, in the order of their completion, once the store has
+   * them.
+   */
+  public List<DataFile> finishFiles() {
+    finishOpenFiles();
+    awaitUploads(0);
+    List<DataFile> files = List.copyOf(finishedFiles);
+    finishedFiles.clear();
+    return files;
+  }
+
+  /** Discards unfinished files. Uploaded files that no commit adds are left to cleanup. */
+  @Override
+  public void close() {
+    openFiles.values().forEach(FileEncoder::discardFile);
+    openFiles.clear();
+  }
+
+  private void flushPendingRows() {
+    encodeBatch(pendingRows);
+    pendingRows.clearRows();
+  }
+
+  private void encodeBatch(RowBatch batch) {
+    try {
+      if (batch.getRowCount() > 0) {
+        splitter.splitBatch(batch, this::writeRows);
+      }
+    } catch (IOException e) {
+      throw explainFailure(e);
+    }
+  }
+
+  private void writeRows(
+      Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end)
+      throws IOException {
+    for (int first = start, count; first < end; first += count) {
+      FileEncoder file = openFiles.get(partition);
+      if (file == null) {
+        file = new FileEncoder(schema, options.temporaryDirectory());
+        openFiles.put(partition, file);
+      } else {
+        countMemory(file, -1);
+      }
+      count = (int) Math.min(end - first, options.maxRowCount() - file.getRowCount());
+      file.writeRows(batch, indexes, first, first + count);
+      // Only encoding tells the size, which matters for a target below the size of the page
+      // buffers.
+      if (file.getBufferedByteCount() / MAX_EXPECTED_COMPRESSION_RATIO
+          >= options.targetByteCount()) {
+        file.spillRowGroup();
+      }
+      countMemory(file, 1);
+      if (file.getByteCount() >= options.targetByteCount()
+          || file.getRowCount() == options.maxRowCount()) {
+        finishFile(partition);
+      }
+      if (bufferedByteCount + metadataByteCount > options.memoryByteCount()) {
+        releaseMemory();
+      }
+    }
+  }
+
+  /**
+   * Finishes the least recently used files if their metadata takes half of the memory. Then spills
+   * the largest row groups, so that a partition gets another row group instead of another file.
+   */
+  private void releaseMemory() throws IOException {
+    while (metadataByteCount > options.memoryByteCount() / 2) {
+      finishFile(openFiles.keySet().iterator().next());
+    }
+    List<FileEncoder> files = new ArrayList<>(openFiles.values());
+    files.sort(Comparator.comparingLong(FileEncoder::getBufferedByteCount).reversed());
+    for (FileEncoder file : files) {
+      if (bufferedByteCount + metadataByteCount > options.memoryByteCount() * 3 / 4) {
+        countMemory(file, -1);
+        file.spillRowGroup();
+        countMemory(file, 1);
+      }
+    }
+  }
+
+  private void countMemory(FileEncoder file, int sign) {
+    bufferedByteCount += sign * file.getBufferedByteCount();
+    metadataByteCount += sign * file.getMetadataByteCount();
+  }
+
+  private void finishFile(Partition partition) throws IOException {
+    awaitUploads(MAX_UPLOAD_COUNT - 1);
+    FileEncoder file = requireNonNull(openFiles.get(partition));
+    countMemory(file, -1);
+    FileContent content = file.writeFooter();
+    String path = allocatePath.get();
+    finishedFiles.add(file.describeFile(definition, path, partition));
+    uploads.add(content.uploadContent(store, path));
+    openFiles.remove(partition);
+  }
+
+  private void awaitUploads(int remainingCount) {
+    while (uploads.size() > remainingCount) {
+      Transfers.awaitResult(uploads.remove());
+    }
+  }
+
+  private UncheckedIOException explainFailure(IOException cause) {
+    return new UncheckedIOException(
+        "Cannot write a temporary file in %s: %s".formatted(options.temporaryDirectory(), cause),
+        cause);
+  }
+}
