@@ -47,6 +47,8 @@ One wrong guess: imported lists of structs were null in Iceberg, and we blamed l
 Iceberg matches imported names by exact case, so the export lists three spellings. At first it did so at every depth, but Iceberg indexes each
 combination along a path, which is exponential. Only top-level columns have them now, and import refuses other spellings.
 
+One long run of the generated queries, with 79 further seeds and 2370 queries, found no disagreement.
+
 ## Files without their table's metadata
 
 pyiceberg has its own file name pattern, and delta-rs names itself in the footer. Delta on Spark shares Spark's pattern and footer, but draws

@@ -1,6 +1,7 @@
 package io.tablelog.server.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -116,5 +117,17 @@ final class IcebergLayoutTest {
 
   private static IcebergLayout createLayout(TableDefinition definition) {
     return new IcebergLayout(definition, new MemoryObjectStore(InstantSource.system()));
+  }
+
+  @Test
+  void namesTheAmbiguousPathOfAStoredDefinition() {
+    var stored = TableDefinition.parseText("c int, a struct<b int>").toProto().toBuilder();
+    stored.getFieldsBuilder(0).setName("a.b");
+    TableDefinition definition = TableDefinition.fromProto(stored.build());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> new IcebergLayout(definition, new MemoryObjectStore(InstantSource.system())))
+        .withMessageContaining("'a.b'");
   }
 }
