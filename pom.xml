@@ -41,6 +41,7 @@
     <module>promise-check</module>
     <module>testing/upgrade</module>
     <module>testing/spark-differential</module>
+    <module>testing/engine-bench</module>
     <module>consumer-check</module>
     <module>architecture</module>
   </modules>

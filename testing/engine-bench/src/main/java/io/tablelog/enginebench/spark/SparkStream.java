@@ -1,0 +1,66 @@
+package io.tablelog.enginebench.spark;
+
+import io.tablelog.enginebench.worker.Recorder;
+import io.tablelog.enginebench.workload.Job;
+import java.util.concurrent.TimeoutException;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.DataStreamWriter;
+import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.streaming.StreamingQueryException;
+import org.apache.spark.sql.streaming.StreamingQueryProgress;
+import org.apache.spark.sql.streaming.Trigger;
+
+/** A streaming query. A micro-batch's latency is Spark's {@code addBatch}: its write and commit. */
+record SparkStream(SparkTable table, Job job, String checkpointLocation) {
+  private static final long POLL_INTERVAL_MS = 200;
+
+  void runStream(Recorder recorder) {
+    recorder.declareBatches(job);
+    recorder.waitUntil(job.getPhase());
+    long finishedCount = 0;
+    try {
+      StreamingQuery query = startQuery();
+      while (finishedCount < job.getBatchCount() && !query.awaitTermination(POLL_INTERVAL_MS)) {
+        for (StreamingQueryProgress progress : query.recentProgress()) {
+          Long latencyMs = progress.durationMs().get("addBatch");
+          if (latencyMs != null && progress.batchId() == finishedCount) {
+            recorder.recordBatch(job, finishedCount++, latencyMs.doubleValue(), null);
+          }
+        }
+      }
+      query.stop();
+    } catch (StreamingQueryException | TimeoutException failure) {
+      recorder.recordBatch(job, finishedCount, Double.POSITIVE_INFINITY, failure.getMessage());
+    }
+  }
+
+  private StreamingQuery startQuery() throws TimeoutException {
+    Dataset<Row> rowNumbers =
+        table
+            .session()
+            .readStream()
+            .format("rate-micro-batch")
+            .option("rowsPerBatch", Job.ROWS_PER_APPEND)
+            .option("numPartitions", 1)
+            .load()
+            .selectExpr("value AS id");
+    if (job.kind() == Job.Kind.STREAM_MERGE) {
+      VoidFunction2<Dataset<Row>, Long> mergeBatch =
+          (batch, batchNumber) ->
+              new SparkTable(batch.sparkSession(), table.format(), table.name())
+                  .runBatch(job, batchNumber);
+      return configureWriter(rowNumbers).foreachBatch(mergeBatch).start();
+    }
+    rowNumbers.createOrReplaceTempView("row_numbers");
+    Dataset<Row> rows = table.session().sql(job.getBatchRows(0).formatQuery("row_numbers"));
+    return table.format().startSink(configureWriter(rows), table.name(), job.getName());
+  }
+
+  private DataStreamWriter<Row> configureWriter(Dataset<Row> rows) {
+    return rows.writeStream()
+        .option("checkpointLocation", checkpointLocation)
+        .trigger(Trigger.ProcessingTime(job.kind().getInterval().toMillis()));
+  }
+}

@@ -1,0 +1,97 @@
+package io.tablelog.enginebench.spark;
+
+import com.google.common.collect.Streams;
+import io.tablelog.enginebench.workload.Columns;
+import io.tablelog.enginebench.workload.Deployment;
+import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.RowRange;
+import io.tablelog.enginebench.workload.Settings;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.ResolvingFileIO;
+import org.apache.spark.sql.SparkSession;
+
+/** The benchmark's SQL, which is the same for every format. */
+public record SparkTable(SparkSession session, TableFormat format, String name) {
+  private static final Pattern DATA_OBJECT =
+      Pattern.compile("(?!.*/(_delta_log|metadata)/).*\\.(parquet|puffin|bin)");
+
+  /** Starts a local Spark application that has the catalogs of {@code formats}. */
+  public static SparkSession startSpark(
+      Deployment deployment, List<TableFormat> formats, int threadCount) {
+    SparkSession.Builder builder =
+        SparkSession.builder()
+            .master("local[" + threadCount + "]")
+            .config("spark.driver.host", "127.0.0.1")
+            .config("spark.ui.enabled", false)
+            .config("spark.log.level", "WARN")
+            .config("spark.scheduler.mode", "FAIR")
+            .config("spark.sql.shuffle.partitions", 2L * threadCount)
+            .config("spark.sql.streaming.numRecentProgressUpdates", 100_000)
+            .config("spark.sql.warehouse.dir", deployment.directory() + "/spark-warehouse");
+    formats.forEach(format -> format.getSparkSettings(deployment).forEach(builder::config));
+    return builder.getOrCreate();
+  }
+
+  public String getFullName() {
+    return format.qualifyName(name);
+  }
+
+  public void createTable() {
+    session.sql(
+        "CREATE TABLE %s (%s) USING %s PARTITIONED BY (day) %s"
+            .formatted(
+                getFullName(),
+                Columns.formatSchema(),
+                format.getName(),
+                format.getTableProperties()));
+  }
+
+  /** Inserts the rows that the table has before the jobs start, with one statement for each day. */
+  public void loadRows(Settings settings) {
+    IntStream.range(0, settings.dayCount())
+        .parallel()
+        .forEach(day -> session.sql(formatInsert(RowRange.ofLoadedDay(settings, day))));
+  }
+
+  /** Runs one batch of {@code job} as one statement. */
+  public void runBatch(Job job, long batchNumber) {
+    RowRange rows = job.getBatchRows(batchNumber);
+    String statement =
+        switch (job.kind()) {
+          case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM -> formatInsert(rows);
+          case MERGE, STREAM_MERGE, SCATTERED_MERGE ->
+              """
+              MERGE INTO %s t USING (%s) s ON t.day = s.day AND t.user_id = s.user_id
+              WHEN MATCHED THEN UPDATE SET %s WHEN NOT MATCHED THEN INSERT *
+              """
+                  .formatted(getFullName(), rows.formatQuery(), Columns.formatAssignments());
+          case DELETE ->
+              "DELETE FROM %s WHERE user_id = %d"
+                  .formatted(getFullName(), rows.getUserId(rows.start()));
+        };
+    format.runStatement(session, statement, job.getName(), batchNumber);
+  }
+
+  /** Returns the size of all data files and deletion vectors that the format has stored. */
+  public long sumDataBytes(Deployment deployment) {
+    String location =
+        format instanceof PeerFormat
+            ? deployment.peerLocation() + "/" + format.getName()
+            : deployment.getTablelogWarehouse();
+    try (ResolvingFileIO storage = new ResolvingFileIO()) {
+      storage.setConf(session.sparkContext().hadoopConfiguration());
+      storage.initialize(deployment.getIcebergFileIoProperties());
+      return Streams.stream(storage.listPrefix(location))
+          .filter(file -> DATA_OBJECT.matcher(file.location()).matches())
+          .mapToLong(FileInfo::size)
+          .sum();
+    }
+  }
+
+  private String formatInsert(RowRange rows) {
+    return "INSERT INTO " + getFullName() + " " + rows.formatQuery();
+  }
+}

@@ -1,0 +1,27 @@
+package io.tablelog.enginebench.worker;
+
+import io.tablelog.enginebench.workload.Deployment;
+import io.tablelog.enginebench.workload.Job;
+import java.io.Serializable;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The work of one process. */
+public interface Assignment extends Serializable {
+  /** Starts the engine and connects to the table. Each returned task gets its own thread. */
+  List<Consumer<Recorder>> prepareTasks();
+
+  default int getHeapGibibytes() {
+    return 4;
+  }
+
+  /** Only the worker loads the client's classes, so the caller does not need them. */
+  static Assignment ofJavaWriters(Deployment deployment, List<Job> jobs) {
+    return () -> new JavaWriters(deployment, jobs).prepareTasks();
+  }
+
+  /** Only the worker loads Flink's classes, so the caller does not need them. */
+  static Assignment ofFlinkStreams(Deployment deployment, List<Job> jobs) {
+    return () -> new FlinkStreams(deployment, jobs).prepareTasks();
+  }
+}

@@ -1,0 +1,19 @@
+package io.tablelog.enginebench.worker;
+
+import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call that was due.
+ *
+ * @param group the figure that it counts toward
+ * @param latencyMs infinite for a call that failed, did not finish or never started
+ * @param error the message of a failure
+ */
+public record Sample(
+    String group, String jobName, long batchNumber, double latencyMs, @Nullable String error)
+    implements Serializable {
+  public boolean isSuccessful() {
+    return Double.isFinite(latencyMs);
+  }
+}

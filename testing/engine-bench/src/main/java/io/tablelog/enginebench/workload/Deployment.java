@@ -1,0 +1,52 @@
+package io.tablelog.enginebench.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Serializable;
+import java.util.Map;
+
+/**
+ * Where the tables are.
+ *
+ * @param environment the {@code AWS_*} and {@code TABLELOG_*} variables of a client
+ * @param peerLocation the directory or {@code s3://} prefix of the Delta and Iceberg tables
+ * @param directory the local directory of the run
+ */
+public record Deployment(
+    Map<String, String> environment, String peerLocation, String restEndpoint, String directory)
+    implements Serializable {
+  public static final String TABLE = "user_tags";
+
+  /** A table with the same columns, on which processes compile their code before the run. */
+  public static final String WARM_UP_TABLE = "warm_up";
+
+  public String getTablelogWarehouse() {
+    return getVariable("TABLELOG_WAREHOUSE");
+  }
+
+  /** Returns the comma-separated table servers, or the empty string for direct mode. */
+  public String getServers() {
+    return environment.getOrDefault("TABLELOG_SERVERS", "");
+  }
+
+  public boolean usesObjectStore() {
+    return peerLocation.startsWith("s3://");
+  }
+
+  /** Returns the catalog properties with which Iceberg reaches the files. */
+  public Map<String, String> getIcebergFileIoProperties() {
+    return usesObjectStore()
+        ? Map.of(
+            "io-impl", "org.apache.iceberg.aws.s3.S3FileIO",
+            "s3.endpoint", getVariable("AWS_ENDPOINT_URL"),
+            "s3.path-style-access", "true",
+            "s3.access-key-id", getVariable("AWS_ACCESS_KEY_ID"),
+            "s3.secret-access-key", getVariable("AWS_SECRET_ACCESS_KEY"),
+            "client.region", getVariable("AWS_REGION"))
+        : Map.of();
+  }
+
+  public String getVariable(String name) {
+    return requireNonNull(environment.get(name), name);
+  }
+}
