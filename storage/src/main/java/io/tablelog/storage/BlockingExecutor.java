@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +34,35 @@ public final class BlockingExecutor implements AutoCloseable {
   }
 
   /** Runs {@code operation}, unless its future is cancelled or this executor is closed first. */
-  public synchronized <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
-    if (closed) {
-      return CompletableFuture.failedFuture(createClosedException());
-    }
-    if (queue.size() >= MAX_QUEUE_LENGTH) {
-      return CompletableFuture.failedFuture(
-          new StorageException(MAX_QUEUE_LENGTH + " storage operations are already queued", true));
-    }
+  public <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
     CompletableFuture<T> future = new CompletableFuture<>();
     Runnable task = () -> completeFuture(future, operation);
-    if (activeThreadCount < maxThreadCount) {
-      threads.execute(() -> drainQueue(task));
+    synchronized (this) {
+      if (closed) {
+        return CompletableFuture.failedFuture(createClosedException());
+      }
+      if (queue.size() >= MAX_QUEUE_LENGTH) {
+        return CompletableFuture.failedFuture(
+            new StorageException(
+                MAX_QUEUE_LENGTH + " storage operations are already queued", true));
+      }
+      if (activeThreadCount == maxThreadCount) {
+        queue.add(task);
+        return future;
+      }
       activeThreadCount++;
-    } else {
-      queue.add(task);
+    }
+    // Starting a thread takes milliseconds on a busy machine, so it must not hold the lock.
+    try {
+      threads.execute(() -> drainQueue(task));
+    } catch (RejectedExecutionException | OutOfMemoryError failure) {
+      synchronized (this) {
+        activeThreadCount--;
+      }
+      future.completeExceptionally(
+          closed
+              ? createClosedException()
+              : new StorageException("Cannot start a storage thread: " + failure, true, failure));
     }
     return future;
   }
