@@ -87,7 +87,7 @@ public final class TableEngine implements TableService {
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
     probe = new HeadProbe(follower, scheduler);
-    versions = new VersionResolver(follower, probe, log, loader);
+    versions = new VersionResolver(follower, probe, log, loader, scheduler.getBackgroundExecutor());
     history = new HistoryChecker(follower, probe, versions, log, parts);
     reader =
         new SnapshotReader(

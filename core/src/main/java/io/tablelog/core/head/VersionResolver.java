@@ -16,6 +16,7 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Gives access to any retained version up to the follower's state. Thread-safe. */
@@ -31,14 +32,18 @@ public final class VersionResolver {
   private final HeadProbe probe;
   private final LogReader log;
   private final StateLoader loader;
+  private final ReplayCache replays;
   private final Cache<Long, CompletableFuture<Loaded>> loadedVersions =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAXIMUM_LOADED_COUNT).build();
 
-  public VersionResolver(LogFollower follower, HeadProbe probe, LogReader log, StateLoader loader) {
+  /** Creates a resolver that replays the log on {@code executor}. */
+  public VersionResolver(
+      LogFollower follower, HeadProbe probe, LogReader log, StateLoader loader, Executor executor) {
     this.follower = follower;
     this.probe = probe;
     this.log = log;
     this.loader = loader;
+    this.replays = new ReplayCache(log, loader, executor);
   }
 
   /**
@@ -109,8 +114,7 @@ public final class VersionResolver {
     return LogSearch.findVersion(log, follower.getState().getSequence(), version)
         .thenCompose(
             sequence ->
-                loader
-                    .loadState(sequence - 1, replaysLog ? 0 : sequence - 1)
+                (replaysLog ? loader.loadState(sequence - 1, 0) : replays.loadState(sequence - 1))
                     .thenCombine(
                         log.readFile(sequence),
                         (before, file) ->
