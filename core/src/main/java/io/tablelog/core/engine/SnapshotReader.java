@@ -184,7 +184,7 @@ final class SnapshotReader {
     longScanQueue.checkCapacity();
     longScanQueue.execute(
         () -> {
-          response.setCongested(longScanQueue.isCongested());
+          response.setCongested(response.getCongested() || longScanQueue.isCongested());
           firstStep.run();
         });
   }

@@ -66,7 +66,7 @@ final class BoundsQuery {
             variant,
             () ->
                 Work.computeValue(
-                    store,
+                    store.getScheduler().getBackgroundExecutor(),
                     stored.countFiles() > Work.MAX_INLINE_FILE_COUNT,
                     () ->
                         new PartBounds(

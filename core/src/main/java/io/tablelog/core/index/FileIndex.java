@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * The live files at one version: a checkpoint's parts, which load lazily through the {@link
@@ -92,22 +91,20 @@ public final class FileIndex {
   public CompletableFuture<FilePage> scanFiles(
       BoundPredicate predicate, ByteString resumeToken, int maxByteCount) {
     return scanFiles(
-        predicate, resumeToken, maxByteCount, store.getScheduler().getBackgroundExecutor());
+        predicate,
+        resumeToken,
+        maxByteCount,
+        store.getScheduler().getBackgroundExecutor()::execute);
   }
 
-  /**
-   * Like the other form, but a scan of many parts starts on {@code longScanExecutor}, and fails
-   * with any exception that it throws.
-   */
+  /** Like the other form, but every long computation of the scan runs on {@code executor}. */
   public CompletableFuture<FilePage> scanFiles(
-      BoundPredicate predicate,
-      ByteString resumeToken,
-      int maxByteCount,
-      Executor longScanExecutor) {
+      BoundPredicate predicate, ByteString resumeToken, int maxByteCount, ScanExecutor executor) {
     return Futures.callOperation(
         () ->
-            new PageScan(sources, store, predicate, resumeToken.toByteArray(), maxByteCount)
-                .readPage(longScanExecutor));
+            new PageScan(
+                    sources, store, predicate, resumeToken.toByteArray(), maxByteCount, executor)
+                .readPage());
   }
 
   /** Returns those of {@code files} that are no copy of a live file, sorted and distinct. */

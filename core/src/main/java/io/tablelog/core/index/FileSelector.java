@@ -53,6 +53,7 @@ final class FileSelector {
   private final BoundPredicate predicate;
   private final PartStore store;
   private final LoadPriority priority;
+  private final ScanExecutor executor;
   private final boolean readsStatistics;
   private final @Nullable BoundsQuery boundsQuery;
 
@@ -62,9 +63,11 @@ final class FileSelector {
       List<Integer> partitionFieldIds,
       boolean mayIndexBounds,
       PartStore store,
-      LoadPriority priority) {
+      LoadPriority priority,
+      ScanExecutor executor) {
     this.store = store;
     this.priority = priority;
+    this.executor = executor;
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
     fieldIds.removeAll(partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
@@ -142,7 +145,7 @@ final class FileSelector {
   private CompletableFuture<List<FileMerger.Input>> createInputs(
       boolean isLong, Supplier<List<FileList>> added, Supplier<List<FileList>> removed) {
     return Work.computeValue(
-        store,
+        executor,
         isLong,
         () ->
             List.of(
@@ -205,6 +208,7 @@ final class FileSelector {
         continue;
       }
       for (int from = span.from(); from < span.to(); ) {
+        executor.checkCancellation();
         int to = readsStatistics ? from + 1 : findPartitionEnd(files, from, span.to());
         if (predicate.mayMatch(files.getFile(from))) {
           slices.addFiles(from, to);
@@ -231,6 +235,7 @@ final class FileSelector {
     int next = 0;
     for (Span span : spans) {
       for (; next < candidates.length && candidates[next] < span.to(); next++) {
+        executor.checkCancellation();
         int index = candidates[next];
         if (index >= span.from() && predicate.mayMatch(files.getFile(index))) {
           slices.addFiles(index, index + 1);

@@ -81,7 +81,7 @@ public final class FileSets {
   public static CompletableFuture<List<FileList>> loadVerified(FileSet set, PartStore store) {
     if (set.getPartsCount() == 0) {
       return Work.computeValue(
-          store,
+          store.getScheduler().getBackgroundExecutor(),
           set.getInlineFiles().size() > 256 << 10,
           () -> {
             FileList files = FileList.fromBytes(set.getInlineFiles());

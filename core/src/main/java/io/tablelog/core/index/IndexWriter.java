@@ -57,8 +57,14 @@ final class IndexWriter {
 
   private CompletableFuture<Boolean> rewriteNextPage(int tier) {
     int pageByteCount = (int) (Sources.computeWorkingByteCount(store) / 4);
-    return new PageScan(sources, store, BoundPredicate.ALWAYS_TRUE, rewritePosition, pageByteCount)
-        .readPage(store.getScheduler().getBackgroundExecutor())
+    return new PageScan(
+            sources,
+            store,
+            BoundPredicate.ALWAYS_TRUE,
+            rewritePosition,
+            pageByteCount,
+            store.getScheduler().getBackgroundExecutor()::execute)
+        .readPage()
         .thenCompose(page -> Work.runInBackground(store, () -> writePage(page, tier)));
   }
 

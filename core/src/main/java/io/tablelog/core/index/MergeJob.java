@@ -27,7 +27,12 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
     PartStore store = writer.getStore();
     return Futures.collectResults(
             inputs.stream().map(input -> input.loadFiles(store, LoadPriority.BULK)).toList())
-        .thenCompose(parts -> Work.computeValue(store, true, () -> mergeParts(parts, store)))
+        .thenCompose(
+            parts ->
+                Work.computeValue(
+                    store.getScheduler().getBackgroundExecutor(),
+                    true,
+                    () -> mergeParts(parts, store)))
         .thenCompose(
             run ->
                 PartCodec.writeParts(run, keepsTier ? tier : chooseTier(run, tier, store), writer));

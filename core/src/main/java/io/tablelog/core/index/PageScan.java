@@ -11,7 +11,6 @@ import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Produces one page of a scan. It advances through the key space in windows that double in size
@@ -31,6 +30,7 @@ final class PageScan {
   private final LoadPriority priority;
   private final List<KeyRange> ranges;
   private final int maxByteCount;
+  private final ScanExecutor executor;
   private final List<FileList> slices = new ArrayList<>();
   private final List<FileList> windowFiles = new ArrayList<>();
   private final List<StoredPart> openParts = new ArrayList<>();
@@ -43,11 +43,17 @@ final class PageScan {
   private ByteString resumeToken = ByteString.EMPTY;
 
   PageScan(
-      Sources sources, PartStore store, BoundPredicate predicate, byte[] start, int maxByteCount) {
+      Sources sources,
+      PartStore store,
+      BoundPredicate predicate,
+      byte[] start,
+      int maxByteCount,
+      ScanExecutor executor) {
     this.sources = sources;
     this.store = store;
     this.predicate = predicate;
     this.maxByteCount = maxByteCount;
+    this.executor = executor;
     ranges =
         clipRanges(
             PartitionRanges.computeRanges(predicate, sources.partitionFieldIds()),
@@ -61,15 +67,17 @@ final class PageScan {
         Source.sumByteCounts(pendingParts) / PartBounds.PART_SIZE_RATIO
             < store.getCache().getMaxSummaryByteCount();
     selector =
-        new FileSelector(predicate, sources.partitionFieldIds(), mayIndexBounds, store, priority);
+        new FileSelector(
+            predicate, sources.partitionFieldIds(), mayIndexBounds, store, priority, executor);
   }
 
-  CompletableFuture<FilePage> readPage(Executor longScanExecutor) {
-    CompletableFuture<Void> windows =
-        priority == LoadPriority.BULK
-            ? Work.runOnExecutor(longScanExecutor, () -> readWindows(true))
-            : readWindows(false);
-    return windows.thenApply(unused -> buildPage());
+  CompletableFuture<FilePage> readPage() {
+    boolean isWide = priority == LoadPriority.BULK;
+    if (isWide) {
+      executor.checkWideScan();
+    }
+    return Work.runTask(executor, isWide, () -> readWindows(isWide))
+        .thenApply(unused -> buildPage());
   }
 
   private CompletableFuture<Void> readWindows(boolean isLong) {
@@ -79,7 +87,7 @@ final class PageScan {
         .thenCompose(
             continues ->
                 continues
-                    ? Futures.repeatStep(() -> Work.runTask(store, isLong, this::readWindow))
+                    ? Futures.repeatStep(() -> Work.runTask(executor, isLong, this::readWindow))
                     : CompletableFuture.completedFuture(null));
   }
 
@@ -142,7 +150,7 @@ final class PageScan {
       inputByteCount += input.getEncodedByteCount();
     }
     return Work.computeValue(
-        store,
+        executor,
         inputByteCount > MAX_INLINE_MERGE_BYTE_COUNT,
         () -> {
           boolean hasCapacity = FileMerger.mergeInputs(inputs, this::addFiles);

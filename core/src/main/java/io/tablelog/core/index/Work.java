@@ -13,23 +13,22 @@ final class Work {
 
   private Work() {}
 
-  /** Starts {@code task} on the background executor if {@code isLong}, and otherwise now. */
+  /** Starts {@code task} on {@code executor} if {@code isLong}, and otherwise now. */
   static <T> CompletableFuture<T> runTask(
-      PartStore store, boolean isLong, Supplier<CompletableFuture<T>> task) {
-    return isLong ? runInBackground(store, task) : Futures.callOperation(task);
+      Executor executor, boolean isLong, Supplier<CompletableFuture<T>> task) {
+    return isLong ? runOnExecutor(executor, task) : Futures.callOperation(task);
   }
 
   /** Like {@link #runTask}, for a synchronous computation. */
-  static <T> CompletableFuture<T> computeValue(PartStore store, boolean isLong, Supplier<T> task) {
-    return runTask(store, isLong, () -> CompletableFuture.completedFuture(task.get()));
+  static <T> CompletableFuture<T> computeValue(
+      Executor executor, boolean isLong, Supplier<T> task) {
+    return runTask(executor, isLong, () -> CompletableFuture.completedFuture(task.get()));
   }
 
   /** Like {@link #runTask}, for a task that a commit waits for. It passes scans and checkpoints. */
   static <T> CompletableFuture<T> runUrgentTask(
       PartStore store, boolean isLong, Supplier<CompletableFuture<T>> task) {
-    return isLong
-        ? runOnExecutor(store.getScheduler().getUrgentExecutor(), task)
-        : Futures.callOperation(task);
+    return runTask(store.getScheduler().getUrgentExecutor(), isLong, task);
   }
 
   /** Like {@link #runUrgentTask}, for a synchronous computation. */
