@@ -43,12 +43,12 @@ releases it. Before, a file that a merge had removed stayed for up to two weeks 
 ## SQL
 
 Flink gives a sink no uid outside compiled plans, and no view of the job's other sinks. A uid from the target columns
-would have changed the uid in existing savepoints, and Flink 1.20 also creates two sinks for equal column lists. Counting
-the sinks in the execution environment fails because they accumulate over a session's statements. So a thread-local count
-restarts whenever the planner creates a sink.
+would have changed the uid in existing savepoints, and Flink 1.20 also creates two sinks for equal column lists. So a
+thread-local count restarts whenever the planner creates a sink.
 
-That accumulation was a bug of its own: after `executeSql("INSERT ...")` in a `StreamTableEnvironment`, the sink stayed in
-the user's environment, whose next `execute()` would insert the rows again.
+From Flink's sources I concluded that a SQL sink also stays in the user's `StreamExecutionEnvironment`, whose next
+`execute()` would insert the rows again, and wrote code to remove it. Its test passed without that code: the environment
+is empty after `executeSql`. The code is gone.
 
 ## One jar for 1.20 and 2.x
 

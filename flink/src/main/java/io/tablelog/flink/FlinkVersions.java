@@ -7,9 +7,7 @@ import org.apache.flink.runtime.util.EnvironmentInformation;
 
 /** The Flink versions on which the connector runs. */
 final class FlinkVersions {
-  /**
-   * Before 1.20.2, Flink's committer could mishandle the end of the input and unaligned barriers.
-   */
+  /** Flink's sink runtime changed within the 1.20 series, so its first releases are excluded. */
   private static final Pattern SUPPORTED = Pattern.compile("(1\\.20\\.(?![01]\\b)|2\\.).*");
 
   private FlinkVersions() {}

@@ -3,12 +3,10 @@ package io.tablelog.flink;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.functions.RichMapFunction;
-import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.table.connector.ChangelogMode;
@@ -65,17 +63,9 @@ final class SqlSink implements DynamicTableSink {
         settings.writerId() == null
             ? settings
             : settings.withWriterId(settings.writerId() + suffix);
-
-    List<Transformation<?>> registered = rows.getExecutionEnvironment().getTransformations();
-    int registeredCount = registered.size();
-    DataStreamSink<Row> sink =
-        rows.map(toRow, ExternalTypeInfo.<Row>of(rowType))
-            .sinkTo(new CommittingSink(ownSettings, /* hasNamedRows= */ true))
-            .uid(planUid.orElse("tablelog-" + sqlTableName + suffix));
-    // The planner submits the returned sink. If it also stayed in the user's environment, that
-    // environment's next execute() would run the INSERT a second time.
-    registered.subList(registeredCount, registered.size()).clear();
-    return sink;
+    return rows.map(toRow, ExternalTypeInfo.<Row>of(rowType))
+        .sinkTo(new CommittingSink(ownSettings, /* hasNamedRows= */ true))
+        .uid(planUid.orElse("tablelog-" + sqlTableName + suffix));
   }
 
   /** Each sink of a job needs its own uid and writer id. The first has no suffix. */
