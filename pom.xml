@@ -42,6 +42,9 @@
     <module>testing/upgrade</module>
     <module>testing/spark-differential</module>
     <module>testing/engine-bench</module>
+    <module>testing/connector-faults/spark-jobs</module>
+    <module>testing/connector-faults/flink-job</module>
+    <module>testing/connector-faults</module>
     <module>consumer-check</module>
     <module>architecture</module>
   </modules>

@@ -1,4 +1,4 @@
-"""What the connector fault test and the peer comparison share: class paths and a local cluster."""
+"""The class path and the local cluster of the peer comparison."""
 
 import contextlib
 import json
@@ -12,7 +12,6 @@ from pathlib import Path
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent.parent
 SPARK_JAR = REPOSITORY / "spark/target/tablelog-spark.jar"
-FLINK_JAR = REPOSITORY / "flink/target/tablelog-flink.jar"
 
 
 def resolve_classpath(name):

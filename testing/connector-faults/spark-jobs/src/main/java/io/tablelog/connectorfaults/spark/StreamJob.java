@@ -1,0 +1,37 @@
+package io.tablelog.connectorfaults.spark;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.StreamingQuery;
+
+/**
+ * Runs one stream from the table {@code input} to {@code events} for each argument, a writer's
+ * name. It exits once the file {@code end-of-input} exists and the streams have caught up.
+ */
+public final class StreamJob {
+  private StreamJob() {}
+
+  public static void main(String[] writers) throws Exception {
+    SparkSession spark = SparkSession.builder().getOrCreate();
+    List<StreamingQuery> queries = new ArrayList<>();
+    for (String writer : writers) {
+      queries.add(
+          spark
+              .readStream()
+              .table("input")
+              .selectExpr("'" + writer + "' AS writer", "id", "int(id % 3) AS p", "0 AS revision")
+              .coalesce(2)
+              .writeStream()
+              .option("checkpointLocation", Path.of(writer).toUri().toString())
+              .toTable("events"));
+    }
+    while (!Files.exists(Path.of("end-of-input"))) {
+      spark.streams().awaitAnyTermination(200);
+    }
+    queries.forEach(StreamingQuery::processAllAvailable);
+    System.exit(0);
+  }
+}
