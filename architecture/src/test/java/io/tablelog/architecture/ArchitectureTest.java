@@ -8,6 +8,7 @@ import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.ArchConfiguration;
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -131,6 +132,22 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .haveNameMatching("java\\.net\\..*(Socket|Http).*|io\\.grpc\\..*")
         .because("the simulation supplies the clock, the random source and the transport")
+        .check(classes);
+  }
+
+  @Test
+  void distinguishesLiveFromPhysicalRows() {
+    noClasses()
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the target is DataFile.getRowCount",
+                access ->
+                    access
+                        .getTarget()
+                        .getFullName()
+                        .equals("io.tablelog.core.file.DataFile.getRowCount()")))
+        .because("getLiveRowCount and getPhysicalRowCount say whether deleted rows count")
         .check(classes);
   }
 

@@ -83,7 +83,14 @@ public final class AsyncTable {
   }
 
   public String getLocation(DataFile file) {
-    String path = file.getPath();
+    return resolvePath(file.getPath());
+  }
+
+  public String getPhysicalLocation(DataFile file) {
+    return resolvePath(file.getPhysicalPath());
+  }
+
+  private String resolvePath(String path) {
     return path.startsWith(Upload.DATA_PREFIX) ? getObjectStore().getLocation(path) : path;
   }
 
@@ -180,7 +187,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Boolean> upgradeFormat() {
-    return FormatUpgrade.upgradeTable(session);
+    return new FormatUpgrade(this, session).upgradeTable();
   }
 
   public CompletableFuture<List<LeaseInfo>> getLeases() {
@@ -210,9 +217,10 @@ public final class AsyncTable {
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
     return Futures.callOperation(
         () -> {
-          FileList list = FileList.of(files);
+          FileList list = FileList.of(PendingCommit.describeAsNew(files));
           return new FilePresence(session)
-              .checkFiles(list, batch)
+              .checkPaths(
+                  list.stream().flatMap(file -> file.listObjectPaths().stream()).toList(), batch)
               .exceptionally(
                   failure -> {
                     throw Failures.translatePreparationFailure(failure);
@@ -226,7 +234,7 @@ public final class AsyncTable {
       String location, Collection<DataFile> files, BatchId batch) {
     DataChange.Builder change =
         DataChange.newBuilder().setKind(DataChange.Kind.IMPORT).setImportLocation(location);
-    FileList list = FileList.of(files);
+    FileList list = FileList.of(PendingCommit.describeAsNew(files));
     return catalog
         .checkOutsideTables(location, list)
         .thenCompose(unused -> commitExistingFiles(change, list, batch, "import"));

@@ -2,10 +2,12 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.format.AlterTable;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.RenewLease;
@@ -112,6 +114,11 @@ public final class AsyncTransaction {
     commit.removeFiles(files);
   }
 
+  public void replaceVector(DataFile file, DeletionVector vector) {
+    TableFormats.requireVersion2(getSnapshot().getFormat(), session.getName(), "A deletion vector");
+    commit.replaceVector(file, vector);
+  }
+
   public void cancelAdditions(Collection<DataFile> files) {
     commit.cancelAdditions(files);
   }
@@ -181,7 +188,7 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {
-    return commit.sendRequest(batch, this::createRequest);
+    return completeRemovals().thenCompose(unused -> commit.sendRequest(batch, this::createRequest));
   }
 
   public CompletableFuture<Committed> commitWithoutBatchId() {
@@ -191,6 +198,10 @@ public final class AsyncTransaction {
   /** Releases the lease. The future never fails. */
   public CompletableFuture<Void> close() {
     return commit.close();
+  }
+
+  void addRestoredFiles(Collection<DataFile> files) {
+    commit.addRestoredFiles(files);
   }
 
   void setRestoredVersion(long version) {
@@ -212,13 +223,29 @@ public final class AsyncTransaction {
     }
   }
 
-  private void recordCompactionScan(BoundPredicate predicate) {
+  void recordCompactionScan(BoundPredicate predicate) {
     synchronized (commit) {
       commit.checkModifiable();
       checkState(
           reads.isEmpty(), "A transaction that has recorded reads cannot become a compaction");
       compactionScans.add(predicate);
     }
+  }
+
+  /** Looks up the lineage of removed files that are described as their writer added them. */
+  private CompletableFuture<Void> completeRemovals() {
+    Snapshot read = getSnapshot();
+    Set<DataFile> files = read.getFormatVersion() < 2 ? Set.of() : commit.listUnnumberedRemovals();
+    if (files.isEmpty()) {
+      return completedFuture(null);
+    }
+    return session
+        .scanFiles(read.getVersion(), PartitionPredicates.coverFiles(files))
+        .thenAccept(live -> commit.replaceRemovals(live.stream().filter(files::contains).toList()))
+        .exceptionally(
+            failure -> {
+              throw Failures.translatePreparationFailure(failure);
+            });
   }
 
   private CommitRequest.Builder createRequest() {

@@ -1,6 +1,6 @@
 package io.tablelog.client;
 
-import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
@@ -35,8 +35,12 @@ public final class FileAllocator implements Serializable {
    * attempt to write a file.
    */
   public String allocatePath() {
-    return upload.createDataKey(
-        (scheduler == null ? SystemScheduler.getInstance() : scheduler).createUniqueId() + tag);
+    return upload.createDataKey(createName());
+  }
+
+  /** Like {@link #allocatePath}, for a Puffin object with the deletion vectors of any files. */
+  public String allocateVectorPath() {
+    return upload.createDataKey(createName(), DeletionVector.PATH_SUFFIX);
   }
 
   /** Returns the lease that protects the files. */
@@ -44,7 +48,11 @@ public final class FileAllocator implements Serializable {
     return upload.leaseId();
   }
 
-  boolean hasAllocated(DataFile file) {
-    return upload.equals(file.findUpload()) && file.getPath().contains(tag + ".");
+  boolean hasAllocated(String path) {
+    return path.startsWith(upload.createDataKey("", "")) && path.contains(tag + ".");
+  }
+
+  private String createName() {
+    return (scheduler == null ? SystemScheduler.getInstance() : scheduler).createUniqueId() + tag;
   }
 }

@@ -1,9 +1,8 @@
 package io.tablelog.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import java.util.List;
@@ -17,14 +16,13 @@ import java.util.concurrent.CompletableFuture;
 record FilePresence(TableSession session) {
   private static final int CONCURRENCY = 64;
 
-  /** Fails unless all {@code files} exist, or {@code batch} is already committed. */
-  CompletableFuture<Void> checkFiles(List<DataFile> files, BatchId batch) {
+  /** Fails unless all {@code paths} exist, or {@code batch} is already committed. */
+  CompletableFuture<Void> checkPaths(List<String> paths, BatchId batch) {
     // The commit loop judges the paths that belong to no lease.
-    List<DataFile> leased = files.stream().filter(file -> file.findUpload() != null).toList();
+    List<String> leased =
+        paths.stream().filter(path -> Upload.parseDataKey(path).isPresent()).distinct().toList();
     return Futures.mapConcurrently(
-            leased,
-            CONCURRENCY,
-            file -> session.getParts().getObjectStore().headObject(file.getPath()))
+            leased, CONCURRENCY, session.getParts().getObjectStore()::headObject)
         .thenCompose(
             objects -> {
               int missingIndex = objects.indexOf(Optional.empty());
@@ -35,10 +33,9 @@ record FilePresence(TableSession session) {
   }
 
   /** Cleanup may have deleted a file of a committed batch, a closed lease or a dropped table. */
-  private CompletableFuture<Void> requireCommitted(BatchId batch, DataFile missing) {
-    long leaseId = requireNonNull(missing.findUpload()).leaseId();
-    String problem =
-        "File %s does not exist in %s".formatted(missing.getPath(), session.getLocation());
+  private CompletableFuture<Void> requireCommitted(BatchId batch, String missing) {
+    long leaseId = Upload.parseDataKey(missing).orElseThrow().leaseId();
+    String problem = "File %s does not exist in %s".formatted(missing, session.getLocation());
     ReadRequest.Builder request =
         ReadRequest.newBuilder()
             .setTable(session.getName())

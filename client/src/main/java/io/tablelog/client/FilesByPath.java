@@ -60,6 +60,10 @@ final class FilesByPath {
     }
   }
 
+  boolean containsPath(DataFile file) {
+    return storedFileCount > 0 && slots[findSlotIndex(file)] != 0;
+  }
+
   List<DataFile> listFiles() {
     List<DataFile> files = new ArrayList<>(storedFileCount);
     for (Block block : blocks) {
@@ -83,7 +87,7 @@ final class FilesByPath {
       checkArgument(
           getFile(slots[slotIndex]).equals(file),
           "File %s is listed twice with different metadata",
-          file.getPath());
+          file.getPhysicalPath());
     }
   }
 
@@ -99,7 +103,7 @@ final class FilesByPath {
       DataFile stored = getFile(slot);
       if (stored.computePathHash() == pathHash
           && getBlock(slot).isPresent()[getFileIndex(slot)]
-          && stored.getPath().equals(file.getPath())) {
+          && stored.getPhysicalPath().equals(file.getPhysicalPath())) {
         return slotIndex;
       }
     }

@@ -2,19 +2,94 @@ package io.tablelog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Upgrades a table to the current format, with one control record. */
+/**
+ * Upgrades a table to the current format with one control record, and then gives row ids to its
+ * files, with one entry for each page of them. A rerun finishes an interrupted upgrade.
+ */
 final class FormatUpgrade {
-  private FormatUpgrade() {}
+  private final AsyncTable table;
+  private final TableSession session;
 
-  /** Yields false if the table already had the current format. */
-  static CompletableFuture<Boolean> upgradeTable(TableSession session) {
+  /** All files before this sort key have row ids, and no entry adds one without. */
+  private ByteString resumeToken = ByteString.EMPTY;
+
+  private boolean hasNumberedFiles;
+
+  FormatUpgrade(AsyncTable table, TableSession session) {
+    this.table = table;
+    this.session = session;
+  }
+
+  /** Yields false if there was nothing to do. */
+  CompletableFuture<Boolean> upgradeTable() {
+    return raiseFormatVersion()
+        .thenCompose(
+            raised ->
+                Futures.repeatStep(this::numberNextPage)
+                    .thenApply(unused -> raised || hasNumberedFiles));
+  }
+
+  /** Yields whether to continue. Each conflict means one file less to number, so retries end. */
+  private CompletableFuture<Boolean> numberNextPage() {
+    return Futures.recoverFailure(
+        table
+            .getSnapshot(Duration.ZERO)
+            .thenCompose(
+                head ->
+                    session
+                        .readPage(head.getVersion(), BoundPredicate.ALWAYS_TRUE, resumeToken)
+                        .thenCompose(page -> numberPage(head, page))),
+        CommitConflictException.class,
+        conflict -> completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> numberPage(Snapshot head, ReadResponse page) {
+    List<DataFile> files =
+        FileList.fromBytes(page.getFiles()).stream().filter(file -> !file.hasLineage()).toList();
+    CompletableFuture<Void> numbered =
+        files.isEmpty()
+            ? completedFuture(null)
+            : table
+                .beginTransaction(head)
+                .thenCompose(transaction -> commitNumbering(transaction, files));
+    return numbered.thenApply(
+        unused -> {
+          resumeToken = page.getResumeToken();
+          return !resumeToken.isEmpty();
+        });
+  }
+
+  private CompletableFuture<Void> commitNumbering(
+      AsyncTransaction transaction, List<DataFile> files) {
+    transaction.setOperation("upgrade");
+    transaction.recordCompactionScan(BoundPredicate.ALWAYS_TRUE);
+    transaction.removeFiles(files);
+    transaction.addFiles(files);
+    return transaction
+        .commitWithoutBatchId()
+        .thenRun(() -> hasNumberedFiles = true)
+        .whenComplete(
+            (result, failure) -> {
+              var unused = transaction.close();
+            });
+  }
+
+  private CompletableFuture<Boolean> raiseFormatVersion() {
     return session
         .sendRead(ReadRequest.newBuilder())
         .thenCompose(
@@ -27,12 +102,12 @@ final class FormatUpgrade {
               }
               return head.getFormat().getVersion() >= TableFormats.CURRENT.getVersion()
                   ? completedFuture(false)
-                  : commitUpgrade(session).thenApply(unused -> true);
+                  : commitUpgrade().thenApply(unused -> true);
             });
   }
 
   /** The only refusal is for a table that another request, or a copy of this one, has upgraded. */
-  private static CompletableFuture<CommitResponse> commitUpgrade(TableSession session) {
+  private CompletableFuture<CommitResponse> commitUpgrade() {
     CommitRequest request =
         CommitRequest.newBuilder()
             .setTable(session.getName())

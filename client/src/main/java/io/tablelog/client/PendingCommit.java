@@ -3,7 +3,9 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableSet;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
@@ -14,8 +16,10 @@ import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The files and the lease of one commit, from its beginning to its outcome. Thread-safe. */
@@ -63,7 +67,34 @@ final class PendingCommit {
 
   synchronized void addFiles(Collection<DataFile> files) {
     checkModifiable();
+    added.addFiles(describeAsNew(files));
+  }
+
+  /** Adds files of an earlier version, with their lineage. */
+  synchronized void addRestoredFiles(Collection<DataFile> files) {
+    checkModifiable();
     added.addFiles(files);
+  }
+
+  synchronized void replaceVector(DataFile file, DeletionVector vector) {
+    checkModifiable();
+    List<DataFile> replacement = List.of(file.withDeletionVector(vector));
+    boolean isNewFile = added.containsPath(file) && !removed.containsPath(file);
+    if (!isNewFile) {
+      replaceRemovals(List.of(file));
+    }
+    added.removeFiles(replacement);
+    added.addFiles(replacement);
+  }
+
+  /**
+   * Drops the lineage that a description has if it comes from a scan. A file with a vector keeps
+   * it, because it may replace a live file.
+   */
+  static List<DataFile> describeAsNew(Collection<DataFile> files) {
+    return files.stream()
+        .map(file -> file.findDeletionVector().isPresent() ? file : file.withoutLineage())
+        .toList();
   }
 
   synchronized void removeFiles(Collection<DataFile> files) {
@@ -79,6 +110,21 @@ final class PendingCommit {
   synchronized void cancelRemovals(Collection<DataFile> files) {
     checkModifiable();
     removed.removeFiles(files);
+  }
+
+  /** Removes {@code files} instead of any other descriptions of their paths. */
+  synchronized void replaceRemovals(List<DataFile> files) {
+    cancelRemovals(files);
+    removeFiles(files);
+  }
+
+  /** Returns the removed files that have no lineage and are not added again; none once sent. */
+  synchronized Set<DataFile> listUnnumberedRemovals() {
+    return sent != null
+        ? Set.of()
+        : removed.listFiles().stream()
+            .filter(file -> !file.hasLineage() && !added.containsPath(file))
+            .collect(ImmutableSet.toImmutableSet());
   }
 
   synchronized List<DataFile> getRemovedFiles() {
@@ -149,13 +195,16 @@ final class PendingCommit {
     String label = operation;
     List<DataFile> addedFiles = added.listFiles();
     // The commit loop checks a restore's files against the restored version.
-    List<DataFile> unknownFiles =
+    List<String> unknownPaths =
         request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE
             ? List.of()
-            : addedFiles.stream().filter(file -> !allocator.hasAllocated(file)).toList();
+            : addedFiles.stream()
+                .flatMap(this::streamNewPaths)
+                .filter(path -> !allocator.hasAllocated(path))
+                .toList();
     CompletableFuture<CommitRequest> staged =
         new FilePresence(session)
-            .checkFiles(unknownFiles, batch)
+            .checkPaths(unknownPaths, batch)
             .thenCompose(unused -> stageFiles(addedFiles))
             .thenCombine(
                 stageFiles(getRemovedFiles()),
@@ -170,6 +219,12 @@ final class PendingCommit {
                 });
     sent = new SentRequest(batch, staged);
     return sent;
+  }
+
+  private synchronized Stream<String> streamNewPaths(DataFile addition) {
+    return removed.containsPath(addition)
+        ? addition.findDeletionVector().map(DeletionVector::path).stream()
+        : addition.listObjectPaths().stream();
   }
 
   private void recordCommit(DataChange change, Committed committed, long sentNanos) {

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -10,6 +11,8 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -99,7 +102,7 @@ final class RestoreJob {
 
   private CompletableFuture<Committed> commitDifference(BatchId batch, int attemptCount) {
     checkColumns();
-    transaction.addFiles(additions);
+    transaction.addRestoredFiles(listAdditions());
     transaction.removeFiles(removals);
     return Futures.recoverFailure(
         transaction.commitBatch(batch),
@@ -117,6 +120,21 @@ final class RestoreJob {
               .thenCompose(unused -> catchUp())
               .thenCompose(unused -> attemptCommit(batch, attemptCount + 1));
         });
+  }
+
+  /** A file that only gets an earlier vector keeps the row ids that it has in the head. */
+  private List<DataFile> listAdditions() {
+    Map<String, DataFile> removalsByPath = Maps.uniqueIndex(removals, DataFile::getPhysicalPath);
+    return additions.stream()
+        .map(
+            file -> {
+              DataFile current = removalsByPath.get(file.getPhysicalPath());
+              return current == null || file.hasLineage()
+                  ? file
+                  : file.withAttributes(
+                      file.getAttributes().withLineageOf(current.getAttributes()));
+            })
+        .toList();
   }
 
   /** A restore keeps the definition, so it cannot bring back the values of a dropped column. */

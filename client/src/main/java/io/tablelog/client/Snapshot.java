@@ -70,8 +70,14 @@ public final class Snapshot {
     return description.getFileCount();
   }
 
+  /** Returns the number of rows, without deleted ones. */
   public long getRowCount() {
     return description.getRowCount();
+  }
+
+  /** Returns the number of rows that files still hold, and that their deletion vectors delete. */
+  public long getDeletedRowCount() {
+    return description.getDeletedRowCount();
   }
 
   public long getByteCount() {

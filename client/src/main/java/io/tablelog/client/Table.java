@@ -73,9 +73,19 @@ public final class Table {
     return table.getLocation();
   }
 
-  /** Returns the absolute path or URI of {@code file}. */
+  /**
+   * Returns the absolute path or URI of {@code file}.
+   *
+   * @throws IllegalStateException if the file has a deletion vector, as {@link DataFile#getPath}
+   *     does
+   */
   public String getLocation(DataFile file) {
     return table.getLocation(file);
+  }
+
+  /** Like {@link #getLocation(DataFile)}, for a caller that applies the file's deletion vector. */
+  public String getPhysicalLocation(DataFile file) {
+    return table.getPhysicalLocation(file);
   }
 
   /** Returns the head, which includes every commit acknowledged before this call. */
@@ -270,11 +280,11 @@ public final class Table {
   }
 
   /**
-   * Upgrades the table to format version 2, while jobs keep running. It rewrites nothing and cannot
-   * be undone. Afterwards, a release that implements only version 1 can merely describe the table
-   * and append to it, and only through a newer server.
+   * Upgrades the table to format version 2, while jobs keep running. It gives the files row ids
+   * without rewriting them, and cannot be undone. Afterwards, a release that implements only
+   * version 1 can merely describe the table and append to it, and only through a newer server.
    *
-   * @return false if the table already had that version
+   * @return false if an earlier call had finished the upgrade
    */
   public boolean upgradeFormat() {
     return Blocking.awaitResult(table.upgradeFormat());

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
@@ -68,6 +69,18 @@ public final class Transaction implements TableWrite {
   /** Removes files that a scan returned. */
   public void removeFiles(Collection<DataFile> files) {
     transaction.removeFiles(files);
+  }
+
+  /**
+   * Deletes rows of a file without rewriting it, and supersedes any earlier call for its path. A
+   * scanned file is removed, and added again with {@code vector}; cancel both to undo that.
+   *
+   * @param file as the read version has it, or as this transaction added it
+   * @param vector all deleted rows of the file, including those of its current vector, in an object
+   *     at a path from {@link FileAllocator#allocateVectorPath}
+   */
+  public void replaceVector(DataFile file, DeletionVector vector) {
+    transaction.replaceVector(file, vector);
   }
 
   /** Undoes {@link #addFiles} for {@code files}, whose inputs have changed. */

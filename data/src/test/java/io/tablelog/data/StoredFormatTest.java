@@ -122,7 +122,8 @@ final class StoredFormatTest extends WarehouseTest {
     assertThat(table.upgradeFormat()).isTrue();
     assertThat(table.upgradeFormat()).isFalse();
     assertThat(table.getSnapshot().getFormatVersion()).isEqualTo(2);
-    assertThat(table.getSnapshot().getVersion()).isEqualTo(originalVersion);
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(originalVersion + 1);
+    assertThat(readRows()).isEqualTo(originalRows);
 
     engine.deleteRows(table, "id < 4").commitBatch(BatchId.of("delete", 2));
     assertThat(table.writeCheckpoint()).isTrue();

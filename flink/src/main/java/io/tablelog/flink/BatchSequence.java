@@ -68,6 +68,6 @@ final class BatchSequence {
   /** Every attempt of a run writes the rest of the input to other files, but it is one batch. */
   private String computeFinalSourceId(FileList batchFiles) {
     return state.runId().formatFinalSourcePrefix()
-        + batchFiles.stream().mapToLong(DataFile::getRowCount).sum();
+        + batchFiles.stream().mapToLong(DataFile::getLiveRowCount).sum();
   }
 }

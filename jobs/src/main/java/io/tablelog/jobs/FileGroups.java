@@ -57,7 +57,7 @@ public final class FileGroups {
   }
 
   public static long sumRowCounts(Collection<DataFile> files) {
-    return files.stream().mapToLong(DataFile::getRowCount).sum();
+    return files.stream().mapToLong(DataFile::getLiveRowCount).sum();
   }
 
   public static FileTotals computeTotals(Collection<DataFile> files) {

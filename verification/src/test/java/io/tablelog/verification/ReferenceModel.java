@@ -223,13 +223,19 @@ final class ReferenceModel {
   /** Updates {@code paths}, and returns the rows that a serial execution gives. */
   private List<Row> applyDataChange(DataChange change, Intent intent, Set<String> paths) {
     boolean restores = change.getKind() == DataChange.Kind.RESTORE;
+    Set<String> removedPaths = new HashSet<>();
     for (DataFile file : stored.readFiles(change.getRemoved())) {
+      removedPaths.add(file.getPath());
       loop.checkInvariant(
           paths.remove(file.getPath()), "a removed file is not live", file.getPath());
     }
     List<Row> addedRows = new ArrayList<>();
     for (DataFile file : stored.readFiles(change.getAdded())) {
       String path = file.getPath();
+      if (removedPaths.contains(path)) {
+        paths.add(path);
+        continue;
+      }
       List<Row> rows = stored.readRows(path);
       loop.checkInvariant(rows != null, "P5: an added file does not exist", path);
       boolean isNew = rowsByPath.put(path, rows) == null;

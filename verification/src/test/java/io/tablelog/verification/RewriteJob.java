@@ -147,12 +147,13 @@ final class RewriteJob {
     long version = conflict.getConflictingVersion();
     boolean isJustified =
         version > transaction.getSnapshot().getVersion()
-            && conflict.getConflictingFiles().stream()
-                .map(DataFile::getPath)
-                .allMatch(
-                    path ->
-                        cluster.model.getVersion(version).paths().contains(path)
-                            != cluster.model.getVersion(version - 1).paths().contains(path));
+            && (cluster.model.getVersion(version).operation().equals("upgrade")
+                || conflict.getConflictingFiles().stream()
+                    .map(DataFile::getPath)
+                    .allMatch(
+                        path ->
+                            cluster.model.getVersion(version).paths().contains(path)
+                                != cluster.model.getVersion(version - 1).paths().contains(path)));
     cluster.loop.checkInvariant(isJustified, "P4: a conflict has no cause", conflict);
   }
 

@@ -51,7 +51,7 @@ final class TransactionWrite extends TablelogWrite {
                 FileDigest.hashPath(file.getPath()),
                 BenchSchema.getPartition(file),
                 BenchSchema.getKeyMinimum(file)));
-    return new Removal(files, selected.stream().mapToLong(DataFile::getRowCount).sum());
+    return new Removal(files, selected.stream().mapToLong(DataFile::getLiveRowCount).sum());
   }
 
   @Override

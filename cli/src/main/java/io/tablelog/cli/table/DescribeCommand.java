@@ -30,6 +30,7 @@ public final class DescribeCommand extends TableCommand {
       long oldestRetainedVersion,
       long fileCount,
       long rowCount,
+      long deletedRowCount,
       long byteCount,
       long logSequence,
       long checkpointSequence,
@@ -53,6 +54,7 @@ public final class DescribeCommand extends TableCommand {
             snapshot.getOldestRetainedVersion(),
             snapshot.getFileCount(),
             snapshot.getRowCount(),
+            snapshot.getDeletedRowCount(),
             snapshot.getByteCount(),
             snapshot.getLogSequence(),
             snapshot.getCheckpointSequence(),
@@ -86,6 +88,10 @@ public final class DescribeCommand extends TableCommand {
             formatCount(result.rowCount(), "row"),
             formatCount(result.fileCount(), "file"),
             formatByteCount(result.byteCount())));
+    if (result.deletedRowCount() > 0) {
+      printField(
+          "Deleted", formatCount(result.deletedRowCount(), "row") + " still stored in those files");
+    }
     printField(
         "Log",
         formatCount(result.logSequence(), "object")

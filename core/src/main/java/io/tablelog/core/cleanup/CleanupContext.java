@@ -1,12 +1,15 @@
 package io.tablelog.core.cleanup;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
@@ -32,6 +35,8 @@ record CleanupContext(
     ObjectDeleter deleter) {
   /** The number of storage requests or commits that one phase keeps in flight. */
   static final int CONCURRENCY = 32;
+
+  private static final int PAGE_BYTE_COUNT = 8 << 20;
 
   /** Commits a control record and yields whether it was accepted. A dry run accepts all. */
   CompletableFuture<Boolean> commitRecord(LogRecord.Builder record) {
@@ -63,6 +68,22 @@ record CleanupContext(
         .thenAcceptAsync(
             lists -> lists.forEach(list -> list.forEach(visitor)),
             scheduler.getBackgroundExecutor());
+  }
+
+  /** Passes every file of {@code index} to {@code visitor}, on the background executor. */
+  CompletableFuture<Void> visitFiles(FileIndex index, Consumer<DataFile> visitor) {
+    ByteString[] resumeToken = {ByteString.EMPTY};
+    return Futures.repeatStep(
+        () ->
+            index
+                .scanFiles(BoundPredicate.ALWAYS_TRUE, resumeToken[0], PAGE_BYTE_COUNT)
+                .thenApplyAsync(
+                    page -> {
+                      page.files().forEach(visitor);
+                      resumeToken[0] = page.resumeToken();
+                      return !resumeToken[0].isEmpty();
+                    },
+                    scheduler.getBackgroundExecutor()));
   }
 
   /** Passes the objects under {@code prefix} to {@code visitor}, one page at a time. */

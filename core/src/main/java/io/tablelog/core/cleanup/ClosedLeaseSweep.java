@@ -166,7 +166,8 @@ final class ClosedLeaseSweep {
         file.getEntries().stream().filter(entry -> usesAnyLease(entry, leaseIds)).toList(),
         entry ->
             context.visitFiles(
-                entry.getData().getAdded(), added -> orphans.remove(added.getPath())));
+                entry.getData().getAdded(),
+                added -> added.listObjectPaths().forEach(orphans::remove)));
   }
 
   private CompletableFuture<Void> deleteSkippedFiles(List<Listing> listings) {
@@ -179,7 +180,8 @@ final class ClosedLeaseSweep {
         firstSequence = Math.min(firstSequence, listing.lease().getFirstCommitSequence());
       }
     }
-    RemovedFiles removed = new RemovedFiles(context, snapshot, keys::contains);
+    RemovedFiles removed =
+        new RemovedFiles(context, snapshot, new RetainedVectors(context, snapshot), keys::contains);
     return chain
         .visitObjects(
             firstSequence,

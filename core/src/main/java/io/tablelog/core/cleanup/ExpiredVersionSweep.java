@@ -36,6 +36,7 @@ final class ExpiredVersionSweep {
   private final CleanupContext context;
   private final CleanupSnapshot snapshot;
   private final FullSweep fullSweep;
+  private final RetainedVectors retainedVectors;
   private final Retention start;
   private final long maxStepCount;
   private final Queue<CompletableFuture<Void>> runningSteps = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class ExpiredVersionSweep {
     this.context = context;
     this.snapshot = snapshot;
     this.fullSweep = fullSweep;
+    this.retainedVectors = new RetainedVectors(context, snapshot);
     this.start = snapshot.getProgress().getDeletedThrough();
     long cacheByteCount = context.engine().getParts().getCache().getMaxByteCount();
     this.maxStepCount =
@@ -78,7 +80,8 @@ final class ExpiredVersionSweep {
 
   private Step createStep() {
     return new Step(
-        new RemovedFiles(context, snapshot, snapshot::isUnderClosedLease), new ArrayList<>());
+        new RemovedFiles(context, snapshot, retainedVectors, snapshot::isUnderClosedLease),
+        new ArrayList<>());
   }
 
   private CompletableFuture<Void> visitObject(LogFile file) {

@@ -3,34 +3,44 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.log.LogFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Collects the files that entries removed, and deletes those that no restore added again. */
+/**
+ * Collects the files and vectors that entries removed, and deletes the objects that no retained
+ * version uses.
+ */
 final class RemovedFiles {
-  private record Removal(long version, long byteCount) {}
-
-  private record RemovedSet(long version, FileSet files) {}
+  private record Removal(long version, long byteCount, boolean isVector) {}
 
   private final CleanupContext context;
   private final Predicate<String> isEligible;
   private final Map<String, Removal> removalsByPath = new LinkedHashMap<>();
-  private final List<RemovedSet> unloadedSets = new ArrayList<>();
+  private final RetainedVectors retainedVectors;
+  private final List<Entry> unloadedEntries = new ArrayList<>();
   private final SortedSet<Long> restoreSequences;
   private long fileCount;
 
   /** The caller adds every chain object from its first up to the snapshot's cleanup progress. */
-  RemovedFiles(CleanupContext context, CleanupSnapshot snapshot, Predicate<String> isEligible) {
+  RemovedFiles(
+      CleanupContext context,
+      CleanupSnapshot snapshot,
+      RetainedVectors retainedVectors,
+      Predicate<String> isEligible) {
+    this.retainedVectors = retainedVectors;
     this.context = context;
     this.isEligible = isEligible;
     this.restoreSequences = new TreeSet<>(snapshot.state().getHeader().getRestoreSequencesList());
@@ -50,7 +60,7 @@ final class RemovedFiles {
       FileSet removed = entry.getData().getRemoved();
       long version = entry.getVersion();
       if (version > afterVersion && version <= throughVersion && removed.getFileCount() > 0) {
-        unloadedSets.add(new RemovedSet(version, removed));
+        unloadedEntries.add(entry);
         fileCount += removed.getFileCount();
       }
     }
@@ -58,7 +68,8 @@ final class RemovedFiles {
 
   /** Reads the added removals, and keeps only the eligible paths in memory. */
   CompletableFuture<Void> loadRemovals() {
-    return CleanupContext.runInOrder(unloadedSets, this::loadSet).thenRun(unloadedSets::clear);
+    return CleanupContext.runInOrder(unloadedEntries, this::loadEntry)
+        .thenRun(unloadedEntries::clear);
   }
 
   /** Deletes the files of all added removals. */
@@ -67,19 +78,38 @@ final class RemovedFiles {
         .thenCompose(unused -> removalsByPath.isEmpty() ? completedFuture(null) : deleteLoaded());
   }
 
-  private CompletableFuture<Void> loadSet(RemovedSet set) {
-    return context.visitFiles(
-        set.files(),
-        removed -> {
-          String path = removed.getPath();
-          if (isEligible.test(path)) {
-            removalsByPath.put(path, new Removal(set.version(), removed.getByteCount()));
-          }
-        });
+  /** A file whose vector or lineage {@code entry} replaces stays live. */
+  private CompletableFuture<Void> loadEntry(Entry entry) {
+    DataChange change = entry.getData();
+    Set<String> addedPaths = new HashSet<>();
+    CompletableFuture<Void> additionsRead =
+        change.getReplacedFileCount() == 0
+            ? completedFuture(null)
+            : context.visitFiles(
+                change.getAdded(), added -> addedPaths.add(added.getPhysicalPath()));
+    return additionsRead.thenCompose(
+        unused ->
+            context.visitFiles(
+                change.getRemoved(), removed -> addFile(removed, entry.getVersion(), addedPaths)));
+  }
+
+  private void addFile(DataFile removed, long version, Set<String> addedPaths) {
+    String path = removed.getPhysicalPath();
+    if (!addedPaths.contains(path) && isEligible.test(path)) {
+      removalsByPath.put(path, new Removal(version, removed.getByteCount(), /* isVector= */ false));
+    }
+    removed
+        .findDeletionVector()
+        .filter(vector -> isEligible.test(vector.path()))
+        .ifPresent(
+            vector ->
+                removalsByPath.put(
+                    vector.path(), new Removal(version, vector.byteCount(), /* isVector= */ true)));
   }
 
   private CompletableFuture<Void> deleteLoaded() {
     return CleanupContext.runInOrder(List.copyOf(restoreSequences), this::excludeRestoredFiles)
+        .thenCompose(unused -> excludeRetainedVectors())
         .thenCompose(
             unused ->
                 context
@@ -88,6 +118,21 @@ final class RemovedFiles {
                         ObjectDeleter.Kind.REMOVED_FILE,
                         Maps.transformValues(removalsByPath, Removal::byteCount)))
         .thenRun(removalsByPath::clear);
+  }
+
+  private CompletableFuture<Void> excludeRetainedVectors() {
+    if (removalsByPath.values().stream().noneMatch(Removal::isVector)) {
+      return completedFuture(null);
+    }
+    return retainedVectors
+        .loadUsage()
+        .thenAccept(
+            mayBeUsed ->
+                removalsByPath
+                    .entrySet()
+                    .removeIf(
+                        removal ->
+                            removal.getValue().isVector() && mayBeUsed.test(removal.getKey())));
   }
 
   private CompletableFuture<Void> excludeRestoredFiles(long sequence) {
@@ -102,10 +147,13 @@ final class RemovedFiles {
   private CompletableFuture<Void> excludeAddedFiles(Entry restore) {
     return context.visitFiles(
         restore.getData().getAdded(),
-        added ->
+        added -> {
+          for (String path : added.listObjectPaths()) {
             removalsByPath.computeIfPresent(
-                added.getPath(),
-                (path, removal) -> removal.version() < restore.getVersion() ? null : removal));
+                path,
+                (unused, removal) -> removal.version() < restore.getVersion() ? null : removal);
+          }
+        });
   }
 
   private static List<Entry> listRestores(LogFile file) {

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
-import com.google.protobuf.ByteString;
-import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Entry;
@@ -23,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class RetainedFiles {
   private static final double FALSE_POSITIVE_RATE = 1e-5;
   private static final long MIN_FILTER_CAPACITY = 10_000;
-  private static final int PAGE_BYTE_COUNT = 8 << 20;
+
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final CleanupContext context;
@@ -98,24 +96,17 @@ final class RetainedFiles {
   }
 
   private CompletableFuture<Void> addIndex(FileIndex index) {
-    ByteString[] resumeToken = {ByteString.EMPTY};
-    return Futures.repeatStep(
-        () ->
-            index
-                .scanFiles(BoundPredicate.ALWAYS_TRUE, resumeToken[0], PAGE_BYTE_COUNT)
-                .thenApplyAsync(
-                    page -> {
-                      page.files().forEach(this::addFile);
-                      resumeToken[0] = page.resumeToken();
-                      return !resumeToken[0].isEmpty();
-                    },
-                    context.scheduler().getBackgroundExecutor()));
+    return context.visitFiles(index, this::addFile);
   }
 
   private void addFile(DataFile file) {
+    file.listObjectPaths().forEach(this::addPath);
+  }
+
+  private void addPath(String path) {
     if (pathCount++ % filterCapacity == 0) {
       filters.add(BloomFilter.create(Funnels.longFunnel(), filterCapacity, FALSE_POSITIVE_RATE));
     }
-    filters.get(filters.size() - 1).put(Upload.hashKey(file.getPath()) + salt);
+    filters.get(filters.size() - 1).put(Upload.hashKey(path) + salt);
   }
 }

@@ -65,8 +65,7 @@ public final class FormatRules {
     TableFormat format = header.getFormat();
     TableFormats.requireWritable(format);
     checkClient(request, format);
-    if ((needsVersion2(request) || commit.omitsStatistics())
-        && !startsWithUpgrade(request, header)) {
+    if ((needsVersion2(request) || commit.needsVersion2()) && !startsWithUpgrade(request, header)) {
       TableFormats.requireVersion2(format, request.getTable(), "This commit");
     }
   }

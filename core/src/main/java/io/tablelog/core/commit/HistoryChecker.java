@@ -8,7 +8,9 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.VersionResolver;
@@ -215,14 +217,24 @@ public final class HistoryChecker {
                             Refusals.createRefusal(
                                     Refusal.Reason.FILE_NOT_LIVE,
                                     "File %s cannot be removed: it is not in version %d",
-                                    file.getPath(),
+                                    file.getPhysicalPath(),
                                     state.getVersion())
                                 .toBuilder()
                                 .setFiles(FileList.of(List.of(file)).toBytes())
                                 .build()));
   }
 
-  /** Checks that a restore yields exactly the files of its target version. */
+  private static long computeContentDigest(TableHeader header) {
+    return header.getFileDigest() - header.getLineageDigest();
+  }
+
+  private static long computeContentDigest(FileSet files) {
+    return files.getDigest() - files.getLineageDigest();
+  }
+
+  /**
+   * Checks that a restore yields exactly the files of its target version, apart from their lineage.
+   */
   private CompletableFuture<Optional<Refusal>> checkRestore(LoadedCommit commit, TableState state) {
     DataChange change = commit.record().getEntry().getData();
     long version = change.getRestoredVersion();
@@ -236,9 +248,9 @@ public final class HistoryChecker {
       return completedFuture(Optional.empty());
     }
     long digest =
-        state.getHeader().getFileDigest()
-            + change.getAdded().getDigest()
-            - change.getRemoved().getDigest();
+        computeContentDigest(state.getHeader())
+            + computeContentDigest(change.getAdded())
+            - computeContentDigest(change.getRemoved());
     CompletableFuture<Optional<Refusal>> verified =
         versions.runAt(
             version,
@@ -246,10 +258,17 @@ public final class HistoryChecker {
                 target
                     .files()
                     .findMissing(ImmutableList.copyOf(commit.files().getAdded()))
+                    // A file may have got its row ids after the target version.
+                    .thenCompose(
+                        missing ->
+                            target
+                                .files()
+                                .findMissing(
+                                    missing.stream().map(DataFile::withoutLineage).toList()))
                     .thenApply(
                         missing -> {
                           requireCondition(
-                              missing.isEmpty() && digest == target.header().getFileDigest(),
+                              missing.isEmpty() && digest == computeContentDigest(target.header()),
                               "The restore does not yield the files of version=%d",
                               version);
                           return Optional.empty();

@@ -4,22 +4,18 @@ import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileAttributes;
 import io.tablelog.core.file.Partition;
-import io.tablelog.core.file.Upload;
-import io.tablelog.core.format.ConsumedUpload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.format.PartReference;
 import io.tablelog.core.index.FileSets;
+import io.tablelog.core.index.LoadedSet;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +24,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param record the request's record, with the uploads that it consumes
  * @param partitionFieldIds the partition fields of the added files, or null if there are none
- * @param omitsStatistics whether a removed file does, which needs format version 2
+ * @param needsVersion2 whether the files use anything that format version 1 lacks
  * @param damage why a staged part could not be read. Cleanup deletes those of a closed lease.
  */
 record LoadedCommit(
     LogRecord record,
     ChangedFiles files,
     ReadSet readSet,
+    RowIdAssignment rowIds,
     @Nullable List<Integer> partitionFieldIds,
-    boolean omitsStatistics,
+    boolean needsVersion2,
     @Nullable DamagedPartException damage) {
 
   static CompletableFuture<LoadedCommit> loadCommit(CommitRequest request, PartStore parts) {
@@ -46,23 +43,24 @@ record LoadedCommit(
               request.getRecord(),
               ChangedFiles.NONE,
               new ReadSet(request, ChangedFiles.NONE),
+              RowIdAssignment.NONE,
               null,
-              /* omitsStatistics= */ false,
+              /* needsVersion2= */ false,
               null));
     }
     DataChange change = request.getRecord().getEntry().getData();
-    CompletableFuture<ChangedFiles> files =
+    CompletableFuture<LoadedCommit> commit =
         FileSets.loadVerified(change.getAdded(), parts)
-            .thenCombine(FileSets.loadVerified(change.getRemoved(), parts), ChangedFiles::new);
-    if (!isStaged(request)) {
-      return files.thenApply(loaded -> createCommit(request, loaded, null));
-    }
+            .thenCombineAsync(
+                FileSets.loadVerified(change.getRemoved(), parts),
+                (added, removed) -> createCommit(request, added, removed, null),
+                isStaged(request)
+                    ? parts.getScheduler().getUrgentExecutor()
+                    : MoreExecutors.directExecutor());
     return Futures.recoverFailure(
-        files.thenApplyAsync(
-            loaded -> createCommit(request, loaded, null),
-            parts.getScheduler().getUrgentExecutor()),
+        commit,
         DamagedPartException.class,
-        damage -> completedFuture(createCommit(request, ChangedFiles.NONE, damage)));
+        damage -> completedFuture(createCommit(request, LoadedSet.EMPTY, LoadedSet.EMPTY, damage)));
   }
 
   static boolean isStaged(CommitRequest request) {
@@ -71,66 +69,38 @@ record LoadedCommit(
   }
 
   private static LoadedCommit createCommit(
-      CommitRequest request, ChangedFiles files, @Nullable DamagedPartException damage) {
-    files.getAdded().forEach(LoadedCommit::checkAddition);
+      CommitRequest request,
+      LoadedSet added,
+      LoadedSet removed,
+      @Nullable DamagedPartException damage) {
+    ChangedFiles files = new ChangedFiles(added.listFiles(), removed.listFiles());
+    Additions additions = new Additions(request.getRecord().getEntry().getData(), files);
     LogRecord.Builder record = request.getRecord().toBuilder();
-    DataChange change = record.getEntry().getData();
-    record
-        .getEntryBuilder()
-        .getDataBuilder()
-        .clearUploads()
-        .addAllUploads(listUploads(change, files));
+    DataChange change =
+        record
+            .getEntryBuilder()
+            .getDataBuilder()
+            .clearAssignedRowIdCount()
+            .setReplacedFileCount(additions.getReplacedFileCount())
+            .clearUploads()
+            .addAllUploads(additions.listUploads())
+            .build();
     return new LoadedCommit(
         record.build(),
         files,
         new ReadSet(request, files),
+        new RowIdAssignment(added),
         findPartitionFieldIds(files),
-        Iterables.any(files.getRemoved(), DataFile::omitsStatistics),
+        usesVersion2(change, files),
         damage);
   }
 
-  private static void checkAddition(DataFile file) {
-    requireCondition(
-        !file.omitsStatistics(),
-        "%s cannot be added, because its description omits statistics",
-        file);
-    requireCondition(
-        file.getAttributes().equals(FileAttributes.NONE),
-        "%s cannot be added, because this release commits no file attributes",
-        file);
-  }
-
-  private static List<ConsumedUpload> listUploads(DataChange change, ChangedFiles files) {
-    Map<Upload, Long> keyDigests = new LinkedHashMap<>();
-    for (PartReference part : RequestValidator.listParts(change)) {
-      keyDigests.put(RequestValidator.parseMetadataKey(part), 0L);
-    }
-    for (DataFile file : files.getAdded()) {
-      String path = file.getPath();
-      if (change.getKind() == DataChange.Kind.IMPORT) {
-        requireCondition(
-            ImportLocations.containsPath(change.getImportLocation(), path)
-                && !path.contains("/../"),
-            "path=%s is outside importLocation=%s",
-            path,
-            change.getImportLocation());
-      } else if (change.getKind() != DataChange.Kind.RESTORE) {
-        Upload upload = file.findUpload();
-        if (upload == null) {
-          throw RequestValidator.createKeyException(path, Upload.DATA_PREFIX);
-        }
-        keyDigests.merge(upload, Upload.hashKey(path), Long::sum);
-      }
-    }
-    return keyDigests.entrySet().stream()
-        .map(
-            upload ->
-                ConsumedUpload.newBuilder()
-                    .setLeaseId(upload.getKey().leaseId())
-                    .setNumber(upload.getKey().number())
-                    .setDataKeyDigest(upload.getValue())
-                    .build())
-        .toList();
+  private static boolean usesVersion2(DataChange change, ChangedFiles files) {
+    return change.getReplacedFileCount() > 0
+        || change.getAdded().getDeletedRowCount() > 0
+        || FileSets.isAmended(change.getAdded())
+        || FileSets.isAmended(change.getRemoved())
+        || Iterables.any(files.getRemoved(), DataFile::omitsStatistics);
   }
 
   private static @Nullable List<Integer> findPartitionFieldIds(ChangedFiles files) {

@@ -136,7 +136,7 @@ final class ReadSet {
             entry.getVersion(),
             entry.getOperation(),
             entry.getBatch().getWriterId(),
-            first.getPath(),
+            first.getPhysicalPath(),
             relation,
             readVersion)
         .toBuilder()

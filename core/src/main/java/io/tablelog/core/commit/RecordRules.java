@@ -175,6 +175,10 @@ final class RecordRules {
     }
     requireCondition(
         commit.damage() == null, "A staged file list is unreadable: %s", commit.damage());
+    requireCondition(
+        commit.rowIds().countRowIds() <= Long.MAX_VALUE - header.getNextRowId(),
+        "The added files have more rows than there are row ids from nextRowId=%d on",
+        header.getNextRowId());
     List<Integer> partitionFieldIds = definition.getPartitionFieldIdsList();
     requireCondition(
         commit.partitionFieldIds() == null || partitionFieldIds.equals(commit.partitionFieldIds()),

@@ -9,6 +9,7 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableFormat;
+import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
@@ -112,7 +113,7 @@ final class Round {
     if (earlyDecision == null) {
       earlyDecision = checkReservations(commit);
     }
-    return earlyDecision != null ? earlyDecision : acceptRequest(pending.request, commit.record());
+    return earlyDecision != null ? earlyDecision : acceptRequest(pending.request, commit);
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
@@ -196,7 +197,8 @@ final class Round {
   }
 
   /** Answers with the record that has the request's batch key, as a retry would be answered. */
-  private Decision acceptRequest(CommitRequest request, LogRecord requested) {
+  private Decision acceptRequest(CommitRequest request, LoadedCommit commit) {
+    LogRecord requested = commit.record();
     if (FormatRules.startsWithUpgrade(request, transition.getHeader())) {
       addRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT).build());
     }
@@ -210,7 +212,7 @@ final class Round {
     Decision answer = null;
     for (LogRecord record :
         CompoundCommits.listRecords(request, requested, transition.getHeader().getVersion())) {
-      Decision accepted = acceptRecord(record);
+      Decision accepted = acceptRecord(record, commit.rowIds());
       if (record.getEntry().getBatch().equals(requested.getEntry().getBatch())) {
         answer = accepted;
       }
@@ -218,7 +220,7 @@ final class Round {
     return requireNonNull(answer);
   }
 
-  private Decision acceptRecord(LogRecord requested) {
+  private Decision acceptRecord(LogRecord requested, RowIdAssignment rowIds) {
     if (!requested.hasEntry()) {
       addRecord(requested);
       if (requested.getRenewLease().hasReservation()) {
@@ -226,10 +228,12 @@ final class Round {
       }
       return new Decision.AcceptedControlRecord(/* leaseId= */ 0);
     }
-    Entry entry =
-        requested.getEntry().toBuilder()
-            .setVersion(transition.getHeader().getVersion() + 1)
-            .build();
+    TableHeaderOrBuilder header = transition.getHeader();
+    Entry.Builder numbered = requested.getEntry().toBuilder().setVersion(header.getVersion() + 1);
+    if (numbered.hasData() && header.hasFormat()) {
+      rowIds.assignRowIds(numbered.getDataBuilder(), header.getNextRowId(), numbered.getVersion());
+    }
+    Entry entry = numbered.build();
     addRecord(LogRecord.newBuilder().setEntry(entry).build());
     entries.add(entry);
     acceptedBatches.put(entry.getBatch().toByteString(), TableVersion.createBatchRecord(entry));

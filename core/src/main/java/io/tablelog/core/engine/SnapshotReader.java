@@ -158,6 +158,7 @@ final class SnapshotReader {
             .setDefinitionVersion(header.getDefinitionVersion())
             .setFileCount(header.getFileCount())
             .setRowCount(header.getRowCount())
+            .setDeletedRowCount(header.getDeletedRowCount())
             .setByteCount(header.getByteCount());
     if (header.hasDefinition()
         && header.getDefinitionVersion() != request.getKnownDefinitionVersion()) {

@@ -41,7 +41,19 @@ final class TableVerifier {
   private static final int CACHE_BYTE_COUNT = 64 << 20;
   private static final int IMPORTED_FILE_CONCURRENCY = 64;
 
-  private record Expectation(long byteCount, long lastVersion) {}
+  /**
+   * The size of a data file is exact. That of a Puffin object is at least the end of each vector.
+   */
+  private record Expectation(long byteCount, boolean isExact, long lastVersion) {
+    Expectation mergeWith(Expectation other) {
+      return new Expectation(
+          Math.max(byteCount, other.byteCount), isExact, Math.max(lastVersion, other.lastVersion));
+    }
+
+    boolean acceptsSize(long actualByteCount) {
+      return isExact ? actualByteCount == byteCount : actualByteCount >= byteCount;
+    }
+  }
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -98,7 +110,7 @@ final class TableVerifier {
     sequence = state.getSequence();
     unseenFiles.clear();
     ByteString[] token = {ByteString.EMPTY};
-    long[] digest = {0};
+    LiveFileChecker liveFiles = new LiveFileChecker(state.getHeader(), this::reportProblem);
     return Futures.repeatStep(
             () ->
                 state
@@ -107,16 +119,13 @@ final class TableVerifier {
                     .thenApply(
                         page -> {
                           page.files().forEach(file -> expectFile(file, Long.MAX_VALUE));
-                          digest[0] += page.files().getDigest();
+                          page.files().forEach(liveFiles::addFile);
                           token[0] = page.resumeToken();
                           return !token[0].isEmpty();
                         }))
         .thenApply(
             unused -> {
-              if (digest[0] != state.getHeader().getFileDigest()) {
-                reportProblem(
-                    "The file index of version " + version + " does not match the log's digest");
-              }
+              liveFiles.checkTotals();
               if (loader.isDamaged(state.getHeader().getCheckpoint())) {
                 reportProblem("The current checkpoint is damaged; the next checkpoint replaces it");
               }
@@ -154,9 +163,17 @@ final class TableVerifier {
   private void expectFile(DataFile file, long lastVersion) {
 
     unseenFiles.merge(
-        file.getPath(),
-        new Expectation(file.getByteCount(), lastVersion),
-        (first, second) -> first.lastVersion() > second.lastVersion() ? first : second);
+        file.getPhysicalPath(),
+        new Expectation(file.getByteCount(), /* isExact= */ true, lastVersion),
+        Expectation::mergeWith);
+    file.findDeletionVector()
+        .ifPresent(
+            vector ->
+                unseenFiles.merge(
+                    vector.path(),
+                    new Expectation(
+                        vector.offset() + vector.byteCount(), /* isExact= */ false, lastVersion),
+                    Expectation::mergeWith));
   }
 
   private CompletableFuture<Void> checkDataFiles() {
@@ -187,10 +204,14 @@ final class TableVerifier {
 
   private synchronized void checkSize(String path, ObjectInfo object) {
     Expectation expected = unseenFiles.remove(path);
-    if (expected != null && expected.byteCount() != object.byteCount()) {
+    if (expected != null && !expected.acceptsSize(object.byteCount())) {
       reportProblem(
-          "File %s has %d bytes, expected %d"
-              .formatted(path, object.byteCount(), expected.byteCount()));
+          "File %s has %d bytes, expected %s%d"
+              .formatted(
+                  path,
+                  object.byteCount(),
+                  expected.isExact() ? "" : "at least ",
+                  expected.byteCount()));
     }
   }
 
@@ -228,7 +249,9 @@ final class TableVerifier {
                     .thenAccept(
                         lists ->
                             Iterables.concat(lists)
-                                .forEach(removed -> unseenFiles.remove(removed.getPath()))))
+                                .forEach(
+                                    removed ->
+                                        removed.listObjectPaths().forEach(unseenFiles::remove))))
         .thenApply(unused -> true);
   }
 

@@ -74,7 +74,7 @@ final class StatisticsEvaluator {
     Partition partition = file.getPartition();
     int index = partition.indexOf(fieldId);
     if (index < 0) {
-      return evaluateLeaf(leaf, file.findStatistics(fieldId), file.getRowCount(), everyRow);
+      return evaluateLeaf(leaf, file.findStatistics(fieldId), file.getPhysicalRowCount(), everyRow);
     }
     // A partition value acts as a single row, so every file of a partition has the same result.
     Value value = partition.getValue(index);

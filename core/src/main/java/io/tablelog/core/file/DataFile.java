@@ -1,6 +1,7 @@
 package io.tablelog.core.file;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -11,13 +12,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable description of one Parquet file: a view of its canonical encoding. The encoding
- * starts with the file's <em>identity</em>, which is everything but its statistics. Files are equal
- * when their identities are, and are ordered by partition first.
+ * starts with the file's <em>identity</em>, which is everything but its statistics. Files are
+ * ordered by identity, and so by partition first. Unlike that order, {@link #equals} ignores the
+ * <em>lineage</em> (first row id and added version) that a commit assigns, so a scanned file equals
+ * the one that its writer described.
  *
  * <p>A file taken from a {@link FileList} keeps that list's memory reachable.
  */
@@ -69,10 +73,10 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   public Builder toBuilder() {
     Builder builder =
         builder()
-            .setPath(getPath())
+            .setPath(getPhysicalPath())
             .setPartition(getPartition())
             .setByteCount(getByteCount())
-            .setRowCount(getRowCount())
+            .setRowCount(getPhysicalRowCount())
             .setHasFieldIds(hasFieldIds())
             .setAttributes(getAttributes());
     getStatistics().forEach(builder::addStatistics);
@@ -89,19 +93,38 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return partition.isPrefixOf(bytes, offset, end);
   }
 
-  /** Returns the key relative to the table root, or the absolute location of an imported file. */
+  /**
+   * Returns the key relative to the table root, or the absolute location of an imported file.
+   *
+   * @throws IllegalStateException if the file has a deletion vector, because a caller that is
+   *     unaware of vectors would read deleted rows; see {@link #getPhysicalPath}
+   */
   public String getPath() {
+    String path = getPhysicalPath();
+    checkState(
+        findDeletionVector().isEmpty(),
+        "File %s has a deletion vector, so reading all of it would return deleted rows. Call getPhysicalPath() and skip the positions in findDeletionVector(), or read the table with DataEngine",
+        path);
+    return path;
+  }
+
+  /** Like {@link #getPath}, for a caller that applies the deletion vector or reads no rows. */
+  public String getPhysicalPath() {
     return PathCodec.PARQUET.readPath(seekPath());
+  }
+
+  /** Returns the paths of all objects that a reader of this file needs. */
+  public List<String> listObjectPaths() {
+    String path = getPhysicalPath();
+    return findDeletionVector()
+        .map(vector -> List.of(path, vector.path()))
+        .orElseGet(() -> List.of(path));
   }
 
   /** Returns the upload that holds this file, or null unless its path is a data key. */
   public @Nullable Upload findUpload() {
     Upload upload = PathCodec.findUpload(seekPath());
-    if (upload != null) {
-      return upload;
-    }
-    String path = getPath();
-    return path.startsWith(Upload.DATA_PREFIX) ? Upload.parseKey(path).orElse(null) : null;
+    return upload != null ? upload : Upload.parseDataKey(getPhysicalPath()).orElse(null);
   }
 
   /** Returns whether the Parquet schema has field ids. Otherwise columns match by name. */
@@ -117,8 +140,45 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   /** Returns the number of rows in the Parquet file, deleted ones included. */
-  public long getRowCount() {
+  public long getPhysicalRowCount() {
     return seekRowCount().readVarint();
+  }
+
+  /** Returns the number of rows that the deletion vector does not delete. */
+  public long getLiveRowCount() {
+    return getPhysicalRowCount() - getDeletedRowCount();
+  }
+
+  /** Returns {@link #getLiveRowCount}. */
+  public long getRowCount() {
+    return getLiveRowCount();
+  }
+
+  public long getDeletedRowCount() {
+    return findDeletionVector().map(DeletionVector::cardinality).orElse(0L);
+  }
+
+  public Optional<DeletionVector> findDeletionVector() {
+    return FileAttributes.hasVector(seekFlags().readByte())
+        ? getAttributes().deletionVector()
+        : Optional.empty();
+  }
+
+  /** Returns this file with {@code vector} in place of any that it has. */
+  public DataFile withDeletionVector(DeletionVector vector) {
+    DataFile file = withAttributes(getAttributes().withDeletionVector(vector));
+    file.checkCardinality();
+    return file;
+  }
+
+  /** Returns whether a commit has given this file its first row id and its added version. */
+  public boolean hasLineage() {
+    return FileAttributes.hasLineage(seekFlags().readByte());
+  }
+
+  /** Returns an equal file with no first row id and no added version. */
+  public DataFile withoutLineage() {
+    return hasLineage() ? withAttributes(getAttributes().withoutLineage()) : this;
   }
 
   public FileAttributes getAttributes() {
@@ -167,10 +227,10 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return hasOmissionMarker(getIdentityEnd());
   }
 
-  /** Returns whether {@code other} is equal and has the same hash, and all of these statistics. */
+  /** Returns whether {@code other} has the same identity and hash, and all of these statistics. */
   public boolean isCopyOf(DataFile other) {
     return Arrays.equals(bytes, offset, end, other.bytes, other.offset, other.end)
-        || (equals(other)
+        || (compareTo(other) == 0
             && computeContentHash() == other.computeContentHash()
             && (!omitsStatistics() || hasOnlyStatisticsOf(other)));
   }
@@ -203,6 +263,11 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     }
     long contentHash = computeContentHash();
     return contentHash + getAttributes().computeHash(contentHash);
+  }
+
+  /** Returns the share of {@link #computeHash} that comes from the lineage. */
+  public long computeLineageHash() {
+    return hasLineage() ? getAttributes().computeLineageHash(computeContentHash()) : 0;
   }
 
   /** Returns a 64-bit hash that depends only on the path. */
@@ -239,18 +304,18 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof DataFile file && compareTo(file) == 0;
+    return other instanceof DataFile file && withoutLineage().compareTo(file.withoutLineage()) == 0;
   }
 
   @Override
   public int hashCode() {
-    return Long.hashCode(hashRange(offset, getIdentityEnd()));
+    return Long.hashCode(computePathHash());
   }
 
   @Override
   public String toString() {
     return "DataFile[path=%s, partition=%s, rowCount=%s, byteCount=%s]"
-        .formatted(getPath(), getPartition(), getRowCount(), getByteCount());
+        .formatted(getPhysicalPath(), getPartition(), getPhysicalRowCount(), getByteCount());
   }
 
   void checkEncoding() {
@@ -282,17 +347,20 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   private void checkAttributes() {
-    FileAttributes attributes = getAttributes();
     checkArgument(
-        equals(withAttributes(attributes)),
+        compareTo(withAttributes(getAttributes())) == 0,
         "The attributes of path=%s are not in their canonical encoding",
-        getPath());
-    long deletedCount = attributes.deletionVector().map(DeletionVector::cardinality).orElse(0L);
+        getPhysicalPath());
+    checkCardinality();
+  }
+
+  private void checkCardinality() {
+    long deletedCount = getDeletedRowCount();
     checkArgument(
-        deletedCount <= getRowCount(),
+        deletedCount <= getPhysicalRowCount(),
         "The deletion vector has cardinality=%s, above rowCount=%s",
         deletedCount,
-        getRowCount());
+        getPhysicalRowCount());
   }
 
   private boolean hasOmissionMarker(int position) {
@@ -307,7 +375,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   /** Returns the hash of the encoding with no attributes and all original statistics. */
-  private long computeContentHash() {
+  long computeContentHash() {
     if (omitsStatistics()) {
       return new ByteReader(bytes, getIdentityEnd() + OMISSION_MARKER.length, end).readFixedLong();
     }
@@ -368,10 +436,11 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
     private Builder() {}
 
-    /** Sets the path, of at most 4,096 UTF-8 bytes. */
+    /** Sets the path, of at most 4,096 UTF-8 bytes, and drops the lineage of the previous one. */
     @CanIgnoreReturnValue
     public Builder setPath(String path) {
       this.path = path;
+      attributes = attributes.withoutLineage();
       return this;
     }
 

@@ -7,7 +7,7 @@ import java.io.Serializable;
 /**
  * The location of the bitmap of one file's deleted rows: a blob in a Puffin object.
  *
- * @param path the object's key relative to the table root, or its absolute location
+ * @param path the object's key relative to the table root
  * @param offset where the blob starts in the object
  * @param byteCount the size of the blob
  * @param cardinality the number of deleted rows
@@ -16,6 +16,9 @@ import java.io.Serializable;
 public record DeletionVector(
     String path, long offset, long byteCount, long cardinality, long oldestDeletionTimeMs)
     implements Serializable {
+  /** Ends the path of every Puffin object. */
+  public static final String PATH_SUFFIX = ".puffin";
+
   public DeletionVector {
     checkArgument(
         offset >= 0 && oldestDeletionTimeMs >= 0,

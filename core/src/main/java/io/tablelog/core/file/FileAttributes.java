@@ -11,7 +11,7 @@ import java.util.OptionalLong;
  *
  * @param partitionSpecId the specification of the partition values; 0 is the table's first
  * @param firstRowId the id of the row at position 0, from which the others count
- * @param addedVersion the version that first added the file's path
+ * @param addedVersion the version that assigned {@code firstRowId}
  */
 public record FileAttributes(
     int partitionSpecId,
@@ -55,6 +55,23 @@ public record FileAttributes(
 
   public FileAttributes withDeletionVector(DeletionVector value) {
     return new FileAttributes(partitionSpecId, firstRowId, addedVersion, Optional.of(value));
+  }
+
+  public FileAttributes withLineageOf(FileAttributes other) {
+    return new FileAttributes(
+        partitionSpecId, other.firstRowId, other.addedVersion, deletionVector);
+  }
+
+  FileAttributes withoutLineage() {
+    return withLineageOf(NONE);
+  }
+
+  static boolean hasLineage(int flags) {
+    return (flags & (HAS_FIRST_ROW_ID | HAS_ADDED_VERSION)) != 0;
+  }
+
+  static boolean hasVector(int flags) {
+    return (flags & HAS_VECTOR) != 0;
   }
 
   static FileAttributes readAttributes(int flags, ByteReader reader) {
@@ -103,10 +120,22 @@ public record FileAttributes(
    */
   long computeHash(long contentHash) {
     return computeFactor(contentHash, HAS_SPEC_ID) * partitionSpecId
-        + computeFactor(contentHash, HAS_FIRST_ROW_ID) * (firstRowId.orElse(-1) + 1)
-        + computeFactor(contentHash, HAS_ADDED_VERSION) * (addedVersion.orElse(-1) + 1)
+        + computeLineageHash(contentHash)
         + computeFactor(contentHash, HAS_VECTOR)
             * deletionVector.map(FileAttributes::hashVector).orElse(0L);
+  }
+
+  long computeLineageHash(long contentHash) {
+    return computeRowIdFactor(contentHash) * (firstRowId.orElse(-1) + 1)
+        + computeVersionFactor(contentHash) * (addedVersion.orElse(-1) + 1);
+  }
+
+  static long computeRowIdFactor(long contentHash) {
+    return computeFactor(contentHash, HAS_FIRST_ROW_ID);
+  }
+
+  static long computeVersionFactor(long contentHash) {
+    return computeFactor(contentHash, HAS_ADDED_VERSION);
   }
 
   /** Returns an odd number, by which distinct values have distinct products. */

@@ -41,7 +41,7 @@ public final class FileSummary {
       }
       lastPartition = partition;
     }
-    long rowCount = file.getRowCount();
+    long rowCount = file.getPhysicalRowCount();
     StatisticsCursor cursor = file.seekStatistics();
     for (Column column : columns) {
       if (cursor.seekField(column.fieldId)) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 enum PathCodec {
   PARQUET(".parquet"),
-  PUFFIN(".puffin");
+  PUFFIN(DeletionVector.PATH_SUFFIX);
 
   private static final int MAX_PATH_BYTE_COUNT = 4096;
   private static final int VERBATIM = 0;
@@ -40,10 +40,7 @@ enum PathCodec {
         "path has %s bytes, expected 1 to %s",
         byteCount,
         MAX_PATH_BYTE_COUNT);
-    Optional<Upload> upload =
-        path.startsWith(Upload.DATA_PREFIX) && path.endsWith(suffix)
-            ? Upload.parseKey(path)
-            : Optional.empty();
+    Optional<Upload> upload = path.endsWith(suffix) ? Upload.parseDataKey(path) : Optional.empty();
     if (upload.isEmpty()) {
       writer.writeByte(VERBATIM);
       writer.writeString(path.getBytes(UTF_8));

@@ -33,6 +33,11 @@ public record Upload(long leaseId, long number) implements Serializable {
         : Optional.empty();
   }
 
+  /** Like {@link #parseKey}, but also empty for a metadata key. */
+  public static Optional<Upload> parseDataKey(String key) {
+    return key.startsWith(DATA_PREFIX) ? parseKey(key) : Optional.empty();
+  }
+
   /** Returns the hash that a lease's {@code data_key_digest} sums. */
   public static long hashKey(String key) {
     return Hashing.murmur3_128().hashBytes(key.getBytes(StandardCharsets.UTF_8)).asLong();

@@ -84,7 +84,9 @@ final class FileMerger {
   }
 
   private static @Nullable Cursor pollIfEqual(PriorityQueue<Cursor> cursors, DataFile file) {
-    return !cursors.isEmpty() && cursors.element().head.equals(file) ? cursors.remove() : null;
+    return !cursors.isEmpty() && cursors.element().head.compareTo(file) == 0
+        ? cursors.remove()
+        : null;
   }
 
   private static void advanceCursor(Cursor cursor, int count, PriorityQueue<Cursor> cursors) {

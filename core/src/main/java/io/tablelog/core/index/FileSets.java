@@ -2,6 +2,7 @@ package io.tablelog.core.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -12,7 +13,6 @@ import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +22,8 @@ import java.util.function.Predicate;
 
 /**
  * Writes and reads the files that one entry adds or removes. A small set is inline. A large one is
- * staged in sorted parts whose references let a reader skip them.
+ * staged in sorted parts whose references let a reader skip them, and may have its last changes
+ * inline.
  */
 public final class FileSets {
   private static final int INLINE_SETS_PER_PART = 16;
@@ -61,43 +62,40 @@ public final class FileSets {
    */
   public static CompletableFuture<List<FileList>> loadFiles(
       FileSet set, PartStore store, Predicate<PartReference> partFilter) {
-    if (set.getPartsCount() == 0) {
-      return CompletableFuture.completedFuture(
-          set.getInlineFiles().isEmpty()
-              ? List.of()
-              : List.of(FileList.wrapTrusted(set.getInlineFiles().toByteArray())));
-    }
+    FileList inlineFiles = FileList.wrapTrusted(set.getInlineFiles().toByteArray());
     return Futures.mapConcurrently(
             set.getPartsList().stream().filter(partFilter).toList(),
             LOAD_CONCURRENCY,
-            part -> PartCodec.loadPart(part, store, LoadPriority.INTERACTIVE))
-        .thenApply(FileSets::listBlocks);
+            part ->
+                PartCodec.loadPart(part, store, LoadPriority.INTERACTIVE)
+                    .thenApply(files -> files.added().getBlocks()))
+        .thenApply(parts -> new LoadedSet(inlineFiles, parts).listFiles());
   }
 
   /**
    * Returns all files of an untrusted set. Fails with {@link IllegalArgumentException} unless the
    * encodings, totals, order and summaries are true and the paths are distinct.
    */
-  public static CompletableFuture<List<FileList>> loadVerified(FileSet set, PartStore store) {
+  public static CompletableFuture<LoadedSet> loadVerified(FileSet set, PartStore store) {
     if (set.getPartsCount() == 0) {
       return Work.computeValue(
           store.getScheduler().getBackgroundExecutor(),
           set.getInlineFiles().size() > 256 << 10,
-          () -> {
-            FileList files = FileList.fromBytes(set.getInlineFiles());
-            return checkFiles(set, files.isEmpty() ? List.of() : List.of(files));
-          });
+          () -> checkFiles(set, List.of()));
     }
     return Futures.callOperation(
-        () -> {
-          checkArgument(set.getInlineFiles().isEmpty(), "File set is both inline and staged");
-          return Futures.mapConcurrently(
-                  set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
-              .thenCompose(
-                  parts ->
-                      Work.computeUrgently(
-                          store, true, () -> checkFiles(set, checkOrder(listBlocks(parts)))));
-        });
+        () ->
+            Futures.mapConcurrently(
+                    set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
+                .thenCompose(
+                    parts -> Work.computeUrgently(store, true, () -> checkFiles(set, parts))));
+  }
+
+  /** Returns whether {@code set} was changed after staging, which needs format version 2. */
+  public static boolean isAmended(FileSet set) {
+    return set.getPartsCount() > 0
+        && (!set.getInlineFiles().isEmpty()
+            || set.getPartsList().stream().anyMatch(PartReference::hasEdit));
   }
 
   /** Returns false only if {@code predicate} may match none of the files in {@code part}. */
@@ -112,7 +110,7 @@ public final class FileSets {
         .overlapsRange(PartitionRanges.coverPartitions(first, last));
   }
 
-  private static CompletableFuture<FilePart> loadVerifiedPart(
+  private static CompletableFuture<List<FileList>> loadVerifiedPart(
       PartReference reference, PartStore store) {
     checkArgument(
         reference.getByteCount() > 0 && reference.getByteCount() <= PartCodec.MAX_BYTE_COUNT,
@@ -120,11 +118,16 @@ public final class FileSets {
         reference.getKey(),
         reference.getByteCount(),
         PartCodec.MAX_BYTE_COUNT);
-    return PartCodec.loadPart(reference, store, LoadPriority.INTERACTIVE)
+    checkArgument(
+        !reference.getEdit().hasLineage(),
+        "Part %s has a lineage, which only a committer assigns",
+        reference.getKey());
+    return PartCodec.loadPart(
+            reference.toBuilder().clearEdit().build(), store, LoadPriority.INTERACTIVE)
         .thenCompose(part -> Work.computeUrgently(store, true, () -> checkPart(reference, part)));
   }
 
-  private static FilePart checkPart(PartReference reference, FilePart part) {
+  private static List<FileList> checkPart(PartReference reference, FilePart part) {
     checkArgument(
         part.removed().getFileCount() == 0, "Staged part %s has removals", reference.getKey());
     part.added().getBlocks().forEach(FileList::checkEncoding);
@@ -132,10 +135,10 @@ public final class FileSets {
         PartCodec.summarizePart(part, 0).equals(reference.getFiles()),
         "The summary of staged part %s differs from its files",
         reference.getKey());
-    return part;
+    return PartEdits.applyEdit(part, reference.getEdit()).added().getBlocks();
   }
 
-  private static List<FileList> checkOrder(List<FileList> lists) {
+  private static void checkOrder(Iterable<FileList> lists) {
     DataFile previous = null;
     for (FileList list : lists) {
       for (DataFile file : list) {
@@ -146,21 +149,25 @@ public final class FileSets {
         previous = file;
       }
     }
-    return lists;
   }
 
-  private static List<FileList> checkFiles(FileSet set, List<FileList> lists) {
+  private static LoadedSet checkFiles(FileSet set, List<List<FileList>> parts) {
+    checkOrder(Iterables.concat(parts));
+    LoadedSet loaded = new LoadedSet(FileList.fromBytes(set.getInlineFiles()), parts);
+    List<FileList> lists = loaded.listFiles();
     FileSet.Builder totals = computeTotals(lists);
     checkArgument(
         totals.getFileCount() == set.getFileCount()
             && totals.getRowCount() == set.getRowCount()
             && totals.getByteCount() == set.getByteCount()
-            && totals.getDigest() == set.getDigest(),
+            && totals.getDeletedRowCount() == set.getDeletedRowCount()
+            && totals.getDigest() == set.getDigest()
+            && totals.getLineageDigest() == set.getLineageDigest(),
         "The counts or the digest of a file set with fileCount=%s differ from its %s files",
         set.getFileCount(),
         totals.getFileCount());
     checkDistinctPaths(lists, Math.toIntExact(totals.getFileCount()));
-    return lists;
+    return loaded;
   }
 
   private static void checkDistinctPaths(List<FileList> lists, int fileCount) {
@@ -185,30 +192,30 @@ public final class FileSets {
     }
   }
 
-  private static FileSet.Builder computeTotals(List<FileList> lists) {
+  static FileSet.Builder computeTotals(List<FileList> lists) {
     long fileCount = 0;
     long rowCount = 0;
     long byteCount = 0;
+    long deletedRowCount = 0;
     long digest = 0;
+    long lineageDigest = 0;
     for (FileList list : lists) {
       fileCount += list.size();
       digest += list.getDigest();
       for (DataFile file : list) {
-        rowCount += file.getRowCount();
+        rowCount += file.getPhysicalRowCount();
+        deletedRowCount += file.getDeletedRowCount();
+        lineageDigest += file.computeLineageHash();
         byteCount += file.getByteCount();
         checkArgument(rowCount >= 0 && byteCount >= 0, "The totals of a file set exceed 63 bits");
       }
     }
     return FileSet.newBuilder()
         .setFileCount(fileCount)
-        .setRowCount(rowCount)
+        .setRowCount(rowCount - deletedRowCount)
+        .setDeletedRowCount(deletedRowCount)
         .setByteCount(byteCount)
-        .setDigest(digest);
-  }
-
-  private static List<FileList> listBlocks(List<FilePart> parts) {
-    List<FileList> blocks = new ArrayList<>();
-    parts.forEach(part -> blocks.addAll(part.added().getBlocks()));
-    return blocks;
+        .setDigest(digest)
+        .setLineageDigest(lineageDigest);
   }
 }

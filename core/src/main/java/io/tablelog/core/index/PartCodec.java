@@ -47,9 +47,21 @@ final class PartCodec {
     store.getScheduler().getBackgroundExecutor().execute(Native::load);
   }
 
+  /** Returns the files of a part, after the edit in {@code reference}. */
   static CompletableFuture<FilePart> loadPart(
       PartReference reference, PartStore store, LoadPriority priority) {
-    return store.loadPart(reference, FILES, priority, PartCodec::decodePart);
+    if (!reference.hasEdit()) {
+      return store.loadPart(reference, FILES, priority, PartCodec::decodePart);
+    }
+    return store.deriveValue(
+        reference,
+        FILES,
+        () ->
+            loadPart(reference.toBuilder().clearEdit().build(), store, priority)
+                .thenCompose(
+                    stored ->
+                        Work.computeUrgently(
+                            store, true, () -> PartEdits.applyEdit(stored, reference.getEdit()))));
   }
 
   /** Encodes {@code parts} on the background executor, then stores and caches them. */

@@ -210,7 +210,12 @@ public final class PartStore {
   }
 
   private PartCache.Key createKey(PartReference part, Variant<?> variant) {
-    return new PartCache.Key(tableLocation, part.getKey(), part.getChecksum(), variant);
+    long checksum = part.getChecksum();
+    if (part.hasEdit()) {
+      byte[] edit = part.getEdit().toByteArray();
+      checksum += computeChecksum(edit, 0, edit.length);
+    }
+    return new PartCache.Key(tableLocation, part.getKey(), checksum, variant);
   }
 
   /** A range request tells the store the size, so that it does not hedge a long transfer. */

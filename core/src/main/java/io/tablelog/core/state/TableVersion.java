@@ -35,6 +35,7 @@ public record TableVersion(TableHeader header, FileIndex files) {
       case DATA -> {
         addToTotals(header, entry.getData().getAdded(), 1);
         addToTotals(header, entry.getData().getRemoved(), -1);
+        header.setNextRowId(header.getNextRowId() + entry.getData().getAssignedRowIdCount());
       }
       case CREATE ->
           header
@@ -49,8 +50,10 @@ public record TableVersion(TableHeader header, FileIndex files) {
               .setDefinitionVersion(version)
               .clearFileCount()
               .clearRowCount()
+              .clearDeletedRowCount()
               .clearByteCount()
               .clearFileDigest()
+              .clearLineageDigest()
               .clearImportLocations();
       case CHANGE_NOT_SET ->
           throw new IllegalArgumentException(
@@ -70,7 +73,9 @@ public record TableVersion(TableHeader header, FileIndex files) {
     header
         .setFileCount(header.getFileCount() + sign * files.getFileCount())
         .setRowCount(header.getRowCount() + sign * files.getRowCount())
+        .setDeletedRowCount(header.getDeletedRowCount() + sign * files.getDeletedRowCount())
         .setByteCount(header.getByteCount() + sign * files.getByteCount())
-        .setFileDigest(header.getFileDigest() + sign * files.getDigest());
+        .setFileDigest(header.getFileDigest() + sign * files.getDigest())
+        .setLineageDigest(header.getLineageDigest() + sign * files.getLineageDigest());
   }
 }

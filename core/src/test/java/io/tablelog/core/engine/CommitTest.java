@@ -164,7 +164,8 @@ final class CommitTest {
             .setReadVersion(readVersion);
 
     CompletableFuture<CommitResponse> response =
-        FileSets.stageFiles(inputs, new PartWriter(busy.getParts(), table.allocateUpload()))
+        FileSets.stageFiles(
+                table.addLineage(inputs), new PartWriter(busy.getParts(), table.allocateUpload()))
             .thenCompose(
                 removed -> {
                   request.getRecordBuilder().getEntryBuilder().getDataBuilder().setRemoved(removed);

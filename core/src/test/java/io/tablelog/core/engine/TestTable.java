@@ -28,6 +28,8 @@ import io.tablelog.storage.ObjectStore;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
@@ -41,6 +43,7 @@ final class TestTable {
   final TableEngine engine;
   final long leaseId;
   private final AtomicLong uploadNumber = new AtomicLong();
+  private final Map<DataFile, DataFile> scannedFiles = new ConcurrentHashMap<>();
 
   TestTable() {
     this(new MemoryObjectStore(InstantSource.system()));
@@ -119,8 +122,11 @@ final class TestTable {
     DataChange.Builder change =
         DataChange.newBuilder()
             .setKind(kind)
-            .setAdded(FileSets.stageFiles(added, writer).join())
-            .setRemoved(FileSets.stageFiles(removed, writer).join());
+            .setAdded(
+                FileSets.stageFiles(
+                        kind == DataChange.Kind.RESTORE ? addLineage(added) : added, writer)
+                    .join())
+            .setRemoved(FileSets.stageFiles(addLineage(removed), writer).join());
     BatchKey.Builder batch =
         BatchKey.newBuilder().setIncarnation(1).setWriterId(writerId).setBatchNumber(batchNumber);
     return createRequest(
@@ -149,6 +155,16 @@ final class TestTable {
       token = page.getResumeToken();
     } while (!token.isEmpty());
     return files;
+  }
+
+  /** Gives {@code files} the lineage that they have, or had in an earlier call. */
+  List<DataFile> addLineage(List<DataFile> files) {
+    if (!files.isEmpty()) {
+      scanFiles(engine, getVersion()).forEach(file -> scannedFiles.put(file, file));
+    }
+    return files.stream()
+        .map(file -> file.withAttributes(scannedFiles.getOrDefault(file, file).getAttributes()))
+        .toList();
   }
 
   Upload allocateUpload() {

@@ -76,7 +76,10 @@ class FileIdentityTest {
             .map(FILE::withAttributes)
             .toList();
 
-    assertThat(files).doesNotHaveDuplicates().isSorted();
+    assertThat(files)
+        .usingElementComparator(DataFile::compareTo)
+        .doesNotHaveDuplicates()
+        .isSorted();
     assertThat(files).extracting(DataFile::computeHash).doesNotHaveDuplicates();
     assertThat(files)
         .allSatisfy(file -> assertThat(file.getSortKey()).isEqualTo(FILE.getSortKey()));

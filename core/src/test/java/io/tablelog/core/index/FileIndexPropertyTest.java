@@ -79,7 +79,7 @@ class FileIndexPropertyTest {
             ? fixture.stageFiles(removed)
             : FileSets.createInline(FileList.of(removed));
     assertThat(
-            FileSets.loadVerified(addedSet, fixture.store).join().stream()
+            FileSets.loadVerified(addedSet, fixture.store).join().listFiles().stream()
                 .flatMap(List::stream)
                 .sorted())
         .isEqualTo(added.stream().sorted().toList());

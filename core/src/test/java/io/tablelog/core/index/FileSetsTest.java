@@ -70,7 +70,8 @@ class FileSetsTest {
     assertRefused(
         staged.toBuilder().setParts(0, staged.getParts(1)).setParts(1, staged.getParts(0)),
         "out of order");
-    assertRefused(staged.toBuilder().setInlineFiles(FileList.of(files).toBytes()), "both");
+    assertRefused(
+        staged.toBuilder().setInlineFiles(FileList.of(files).toBytes()), "differ from its");
     assertRefused(
         staged.toBuilder().setParts(0, staged.getParts(0).toBuilder().setByteCount(1L << 30)),
         "byteCount");

@@ -110,10 +110,10 @@ public final class LocalFiles implements AutoCloseable {
       throw new TablelogException(
           "Data file %s is missing or damaged: %s".formatted(file.getPath(), e.getMessage()), e);
     }
-    if (footer.getRowCount() != file.getRowCount()) {
+    if (footer.getRowCount() != file.getPhysicalRowCount()) {
       throw new TablelogException(
           "Data file %s has %s rows, but was committed with %s"
-              .formatted(file.getPath(), footer.getRowCount(), file.getRowCount()),
+              .formatted(file.getPath(), footer.getRowCount(), file.getPhysicalRowCount()),
           null);
     }
     return new Layout(

@@ -16,7 +16,7 @@ public interface SourceInspector {
   /** Inspects every file, and returns those that have rows. */
   default List<DataFile> inspectNonEmptyFiles(ImportSource source, TableDefinition definition) {
     return inspectFiles(source, definition).stream()
-        .filter(file -> file.getRowCount() > 0)
+        .filter(file -> file.getPhysicalRowCount() > 0)
         .toList();
   }
 

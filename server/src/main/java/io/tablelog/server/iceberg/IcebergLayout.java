@@ -149,7 +149,7 @@ final class IcebergLayout {
       if (field == null || definition.getSchema().getParentId(field.id()) != ROOT_ID) {
         continue;
       }
-      valueCounts.put(field.id(), file.getRowCount());
+      valueCounts.put(field.id(), file.getPhysicalRowCount());
       if (column.nullCount() >= 0) {
         nullCounts.put(field.id(), column.nullCount());
       }
@@ -174,12 +174,18 @@ final class IcebergLayout {
     List<Integer> partitionFieldIds = definition.getPartitionFieldIds();
     for (int index = 0; index < partitionFieldIds.size(); index++) {
       if (partition.getValue(index) == null) {
-        valueCounts.put(partitionFieldIds.get(index), file.getRowCount());
-        nullCounts.put(partitionFieldIds.get(index), file.getRowCount());
+        valueCounts.put(partitionFieldIds.get(index), file.getPhysicalRowCount());
+        nullCounts.put(partitionFieldIds.get(index), file.getPhysicalRowCount());
       }
     }
     return new Metrics(
-        file.getRowCount(), null, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
+        file.getPhysicalRowCount(),
+        null,
+        valueCounts,
+        nullCounts,
+        nanCounts,
+        lowerBounds,
+        upperBounds);
   }
 
   /** A zero stands for both signs, and Iceberg orders the negative one first. */

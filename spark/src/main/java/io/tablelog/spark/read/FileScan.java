@@ -78,7 +78,7 @@ public abstract class FileScan
 
   @Override
   public Statistics estimateStatistics() {
-    long rowCount = getFiles().stream().mapToLong(DataFile::getRowCount).sum();
+    long rowCount = getFiles().stream().mapToLong(DataFile::getLiveRowCount).sum();
     return new SizeEstimate(
         OptionalLong.of(
             LongMath.saturatedMultiply(rowCount, Math.max(1, readSchema.defaultSize()))),

@@ -33,14 +33,14 @@ public record FileTask(List<Split> splits) implements InputPartition {
     for (DataFile file : files) {
       if (remainingRowCount > 0) {
         long length =
-            remainingRowCount >= file.getRowCount()
+            remainingRowCount >= file.getLiveRowCount()
                 ? file.getByteCount()
                 : LongMath.divide(
                     Math.multiplyExact(remainingRowCount, file.getByteCount()),
-                    file.getRowCount(),
+                    file.getLiveRowCount(),
                     RoundingMode.CEILING);
         splits.add(new Split(file, 0, length));
-        remainingRowCount -= file.getRowCount();
+        remainingRowCount -= file.getLiveRowCount();
       }
     }
     return new FileTask(splits);

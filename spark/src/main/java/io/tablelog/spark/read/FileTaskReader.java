@@ -87,7 +87,7 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
       reader = Transfers.awaitResult(nextReader == null ? startReader(splitIndex) : nextReader);
       nextReader = splitIndex + 1 < splits.size() ? startReader(splitIndex + 1) : null;
     } else {
-      remainingRowCount = split.file().getRowCount();
+      remainingRowCount = split.file().getLiveRowCount();
     }
     splitIndex++;
     batch =

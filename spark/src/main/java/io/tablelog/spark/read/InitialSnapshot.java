@@ -51,7 +51,7 @@ record InitialSnapshot(long version, @Nullable Integer orderFieldId, List<DataFi
       if (budget.isExhausted() && !mayBeLate) {
         return index;
       }
-      budget.subtractInput(1, file.getByteCount(), file.getRowCount());
+      budget.subtractInput(1, file.getByteCount(), file.getLiveRowCount());
     }
     return files.size();
   }

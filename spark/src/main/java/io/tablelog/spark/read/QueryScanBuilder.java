@@ -145,7 +145,7 @@ public final class QueryScanBuilder extends TablelogScanBuilder
     long rowCount = 0;
     for (DataFile file : candidates) {
       taken.add(file);
-      rowCount += file.getRowCount();
+      rowCount += file.getLiveRowCount();
       if (rowCount >= limit.orElseThrow()) {
         break;
       }
@@ -154,7 +154,7 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   private long countPlannedRows() {
-    return files.get().stream().mapToLong(DataFile::getRowCount).sum();
+    return files.get().stream().mapToLong(DataFile::getLiveRowCount).sum();
   }
 
   private io.tablelog.core.expression.Predicate convertPredicates() {

@@ -1,0 +1,139 @@
+package io.tablelog.core.commit;
+
+import static io.tablelog.core.commit.Refusals.requireCondition;
+
+import com.google.common.collect.Maps;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.ConsumedUpload;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.PartReference;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the files that a data change adds, and finds the uploads that it consumes. An added file
+ * is new, is restored, or <em>replaces</em> a removed file that has its path.
+ */
+final class Additions {
+  private final DataChange change;
+  private final Map<Upload, Long> keyDigests = new LinkedHashMap<>();
+  private final Set<String> vectorPaths = new HashSet<>();
+  private long replacedFileCount;
+
+  /** Throws a ServiceException or an IllegalArgumentException if a file cannot be added. */
+  Additions(DataChange change, ChangedFiles files) {
+    this.change = change;
+    for (PartReference part : RequestValidator.listParts(change)) {
+      keyDigests.put(RequestValidator.parseMetadataKey(part), 0L);
+    }
+    Map<String, DataFile> removedByPath =
+        Maps.uniqueIndex(files.getRemoved(), DataFile::getPhysicalPath);
+    for (DataFile file : files.getAdded()) {
+      String path = file.getPhysicalPath();
+      addFile(file, path, removedByPath.get(path));
+    }
+  }
+
+  long getReplacedFileCount() {
+    return replacedFileCount;
+  }
+
+  List<ConsumedUpload> listUploads() {
+    return keyDigests.entrySet().stream()
+        .map(
+            upload ->
+                ConsumedUpload.newBuilder()
+                    .setLeaseId(upload.getKey().leaseId())
+                    .setNumber(upload.getKey().number())
+                    .setDataKeyDigest(upload.getValue())
+                    .build())
+        .toList();
+  }
+
+  private void addFile(DataFile file, String path, @Nullable DataFile replaced) {
+    requireCondition(
+        !file.omitsStatistics(),
+        "%s cannot be added, because its description omits statistics",
+        file);
+    // HistoryChecker compares a restore's files with those of the restored version.
+    if (change.getKind() == DataChange.Kind.RESTORE) {
+      replacedFileCount += replaced == null ? 0 : 1;
+    } else if (replaced != null && changesAttributes(file, replaced)) {
+      replacedFileCount++;
+      replaceFile(file, replaced);
+    } else {
+      addNewFile(file, path);
+    }
+  }
+
+  /** A compaction may add a file unchanged if that gives it row ids. */
+  private boolean changesAttributes(DataFile file, DataFile replaced) {
+    return !file.findDeletionVector().equals(replaced.findDeletionVector())
+        || (change.getKind() == DataChange.Kind.COMPACTION && !replaced.hasLineage());
+  }
+
+  private void replaceFile(DataFile file, DataFile replaced) {
+    Optional<DeletionVector> vector = file.findDeletionVector();
+    requireCondition(
+        vector.map(replaced::withDeletionVector).orElse(replaced).isCopyOf(file),
+        "%s may differ from the removed file with its path only by a new deletion vector",
+        file);
+    vector.ifPresent(
+        next -> {
+          replaced.findDeletionVector().ifPresent(current -> checkGrowth(current, next));
+          addVector(next);
+        });
+  }
+
+  private static void checkGrowth(DeletionVector current, DeletionVector next) {
+    requireCondition(
+        next.cardinality() >= current.cardinality()
+            && next.oldestDeletionTimeMs() <= current.oldestDeletionTimeMs(),
+        "%s must keep the deleted rows and the oldest deletion time of %s, which it replaces",
+        next,
+        current);
+  }
+
+  private void addNewFile(DataFile file, String path) {
+    requireCondition(
+        !file.hasLineage() && file.getAttributes().partitionSpecId() == 0,
+        "%s is a new file, so a deletion vector is the only attribute that it may have",
+        file);
+    if (change.getKind() == DataChange.Kind.IMPORT) {
+      requireCondition(
+          ImportLocations.containsPath(change.getImportLocation(), path) && !path.contains("/../"),
+          "path=%s is outside importLocation=%s",
+          path,
+          change.getImportLocation());
+    } else {
+      addObject(path, file.findUpload());
+    }
+    file.findDeletionVector().ifPresent(this::addVector);
+  }
+
+  private void addVector(DeletionVector vector) {
+    String path = vector.path();
+    if (vectorPaths.add(path)) {
+      requireCondition(
+          path.endsWith(DeletionVector.PATH_SUFFIX),
+          "The deletion vector's path=%s must end with %s",
+          path,
+          DeletionVector.PATH_SUFFIX);
+      addObject(path, Upload.parseDataKey(path).orElse(null));
+    }
+  }
+
+  private void addObject(String path, @Nullable Upload upload) {
+    if (upload == null) {
+      throw RequestValidator.createKeyException(path, Upload.DATA_PREFIX);
+    }
+    keyDigests.merge(upload, Upload.hashKey(path), Long::sum);
+  }
+}

@@ -1,0 +1,24 @@
+package io.tablelog.core.index;
+
+import io.tablelog.core.file.FileList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All files of a file set.
+ *
+ * @param parts the files of each staged part, in the order of the set's references
+ */
+public record LoadedSet(FileList inlineFiles, List<List<FileList>> parts) {
+  public static final LoadedSet EMPTY = new LoadedSet(FileList.EMPTY, List.of());
+
+  /** Returns the staged and then the inline files, in non-empty lists. */
+  public List<FileList> listFiles() {
+    List<FileList> lists = new ArrayList<>();
+    parts.forEach(lists::addAll);
+    if (!inlineFiles.isEmpty()) {
+      lists.add(inlineFiles);
+    }
+    return lists;
+  }
+}
