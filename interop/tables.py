@@ -218,6 +218,18 @@ def create_imported_renamed(warehouse, table):
     rename_columns(warehouse, table)
 
 
+def create_with_vectors(warehouse, table):
+    """Deletes a few rows of each file, replaces one of the vectors, and updates a row."""
+    rows = {"id": range(3000), "score": [0] * 3000, "tag": ["a", "b", None] * 1000}
+    create_table(warehouse, table, "id bigint, score bigint, tag string", "tag", rows)
+    for condition in ("id % 100 = 0", "id = 3"):
+        warehouse.run_command("delete", table, "--no-batch-id", "--where", condition)
+        warehouse.load_table(table)
+    update = pyarrow.table({"id": [4], "score": [1], "tag": ["b"]})
+    warehouse.write_rows("merge", table, update, "--on=id")
+    assert warehouse.load_table(table).current_snapshot().summary["total-delete-files"] == "3"
+
+
 RENAMED_CONDITIONS = [("a", "=", 10), ("b", "=", 1), ("label", "=", "x"), ("old", "=", None)]
 
 # For each table, the function that creates it and the conditions to read it with.
@@ -265,6 +277,7 @@ TABLES = {
     "widened_float": (create_widened_float, [("x", ">", 0.1)]),
     "rewritten_float": (create_rewritten_float, [("x", ">", 0.1)]),
     "widened_decimal": (create_widened_decimal, [("price", "=", Decimal("1.25"))]),
+    "vectors": (create_with_vectors, [("id", "<", 5), ("tag", "=", "a"), ("tag", "=", None)]),
     "renamed": (create_renamed, RENAMED_CONDITIONS),
     "imported": (create_imported, [("id", "=", 1), ("tag", "=", "a/b c"), ("day", "=", None)]),
     "imported_zero": (create_imported_zero, [("hour", "=", 0)]),

@@ -15,6 +15,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
@@ -25,11 +26,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.StaticTableOperations;
@@ -57,6 +60,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads tables with Iceberg's own REST client. */
 final class IcebergCatalogTest extends ServerFixture {
@@ -95,6 +99,47 @@ final class IcebergCatalogTest extends ServerFixture {
       assertThat(loaded.currentSnapshot().snapshotId()).isEqualTo(table.getSnapshot().getVersion());
       assertThat(planLocations(loaded.newScan())).isEqualTo(listLocations());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "server"})
+  void givesEachFileTheDeletesOfItsCurrentVector(String planningMode) throws IOException {
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, planningMode);
+    appendFiles("t0", 2_100);
+    Random random = new Random(1);
+    for (int step = 0; step < 25; step++) {
+      String tag = "t" + random.nextInt(3);
+      switch (random.nextInt(7)) {
+        case 0 -> replacePartition(tag);
+        case 1 -> table.restoreVersion(Math.max(2, table.getSnapshot().getVersion() - 2));
+        case 2, 3 -> appendFiles(tag, 3);
+        default -> deleteOneRowOfEachFile(tag);
+      }
+      Map<String, Long> expectedCounts = new TreeMap<>();
+      for (DataFile file : table.planScan(Predicates.alwaysTrue()).files()) {
+        expectedCounts.put(table.getPhysicalLocation(file), file.getLiveRowCount());
+      }
+
+      assertThat(planLiveRowCounts(reader.loadTable(IDENTIFIER))).isEqualTo(expectedCounts);
+    }
+  }
+
+  @Test
+  void convertsAVectorOnceAndKeepsTheDataManifest() throws IOException {
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, "client");
+    appendFiles("a", 2);
+    appendFiles("b", 1);
+    List<String> dataManifests = listManifests(reader.loadTable(IDENTIFIER));
+    deleteOneRowOfEachFile("a");
+    reader.loadTable(IDENTIFIER);
+    deleteOneRowOfEachFile("b");
+
+    assertThat(listManifests(reader.loadTable(IDENTIFIER))).hasSize(2).containsAll(dataManifests);
+    assertThat(planLiveRowCounts(openReader(server, "server").loadTable(IDENTIFIER)).values())
+        .containsExactly(99L, 99L, 99L);
+    assertThat(table.getObjectStore().listObjects("metadata/", "").join().objects())
+        .filteredOn(object -> object.key().endsWith(".parquet"))
+        .hasSize(3);
   }
 
   @ParameterizedTest
@@ -361,6 +406,34 @@ final class IcebergCatalogTest extends ServerFixture {
     }
   }
 
+  private void deleteOneRowOfEachFile(String tag) {
+    try (Transaction transaction = table.beginTransaction()) {
+      DeletionVectorWriter vectors =
+          new DeletionVectorWriter(
+              table.getObjectStore(), transaction.getFileAllocator()::allocateVectorPath);
+      for (DataFile file : transaction.scanFiles(Predicates.equal("tag", tag))) {
+        long deletedCount = file.getPhysicalRowCount() - file.getLiveRowCount() + 1;
+        transaction.replaceVector(
+            file, vectors.addVector(file, RoaringBitmap.bitmapOfRange(0, deletedCount), 1));
+      }
+      vectors.uploadVectors().join();
+      transaction.commitWithoutBatchId();
+    }
+  }
+
+  private static Map<String, Long> planLiveRowCounts(org.apache.iceberg.Table loaded)
+      throws IOException {
+    Map<String, Long> counts = new TreeMap<>();
+    try (CloseableIterable<FileScanTask> tasks =
+        loaded.newScan().useSnapshot(loaded.currentSnapshot().snapshotId()).planFiles()) {
+      for (FileScanTask task : tasks) {
+        long deletedCount = task.deletes().stream().mapToLong(DeleteFile::recordCount).sum();
+        counts.put(task.file().location(), task.file().recordCount() - deletedCount);
+      }
+    }
+    return counts;
+  }
+
   private void addFiles(TableWrite write, String tag, int fileCount) {
     for (int index = 0; index < fileCount; index++) {
       Value id = Value.ofLong(nextId++);
@@ -368,7 +441,7 @@ final class IcebergCatalogTest extends ServerFixture {
           DataFile.builder()
               .setPath(write.getFileAllocator().allocatePath())
               .setByteCount(100)
-              .setRowCount(1)
+              .setRowCount(100)
               .addPartitionValue(2, Value.ofString(tag))
               .addStatistics(new ColumnStatistics(1, 0, -1, id, id))
               .build());

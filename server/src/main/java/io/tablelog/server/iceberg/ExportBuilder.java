@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
@@ -21,15 +21,11 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -39,12 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one export, from the file index or from an earlier export and the log. Blocks. */
 final class ExportBuilder {
-  /** Every export rewrites the growing manifest, so it is closed at this size. */
-  private static final int MAX_RECENT_FILE_COUNT = 2_000;
-
-  private static final int MAX_MANIFEST_FILE_COUNT = 16_000;
-  private static final int MAX_PENDING_MANIFEST_COUNT = 16;
-
   /** An incremental export holds the changed files in memory, and a full export does not. */
   private static final int MAX_CHANGED_FILE_COUNT = 500_000;
 
@@ -62,13 +52,15 @@ final class ExportBuilder {
   private final boolean standalone;
   private final ExportFiles files;
   private final Executor encoders;
-  private final List<Manifest> fullManifests = new ArrayList<>();
-  private final Queue<CompletableFuture<Manifest>> pendingManifests = new ArrayDeque<>();
+  private final PositionDeletes positionDeletes;
+
+  private record ManifestBuilders(ManifestSet.Builder data, ManifestSet.Builder deletes) {}
 
   private ExportBuilder(
       TableEngine engine,
       ReadResponse version,
       UnaryOperator<String> createKey,
+      @Nullable Export previous,
       boolean standalone,
       Executor encoders) {
     this.engine = engine;
@@ -76,7 +68,13 @@ final class ExportBuilder {
     this.layout =
         new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
     this.standalone = standalone;
-    this.files = new ExportFiles(engine.getStore(), createKey, engine.getParts().getScheduler());
+    Supplier<ExportFiles> createFiles =
+        () -> new ExportFiles(engine.getStore(), createKey, engine.getParts().getScheduler());
+    this.files = createFiles.get();
+    this.positionDeletes =
+        previous == null
+            ? new PositionDeletes(engine.getStore(), createFiles)
+            : previous.positionDeletes();
     this.encoders = encoders;
   }
 
@@ -94,27 +92,38 @@ final class ExportBuilder {
       Executor encoders) {
     ExportBuilder builder =
         new ExportBuilder(
-            engine, version, new Upload(lease.getId(), 1)::createMetadataKey, false, encoders);
-    List<DataFile> recentFiles =
+            engine,
+            version,
+            new Upload(lease.getId(), 1)::createMetadataKey,
+            previous,
+            false,
+            encoders);
+    ManifestBuilders manifests =
         previous == null ? builder.exportAll() : builder.exportChanges(previous);
-    byte[] response = builder.finishExport(recentFiles);
+    ManifestSet data = manifests.data().build();
+    ManifestSet deletes = manifests.deletes().build();
+    byte[] response = builder.finishExport(data, deletes);
     return new Export(
-        version, builder.layout, lease, List.copyOf(builder.fullManifests), recentFiles, response);
+        version, builder.layout, lease, builder.positionDeletes, data, deletes, response);
   }
 
   /** Writes a {@link StandaloneExport} of {@code version}, and returns its load response. */
   static byte[] exportStandalone(TableEngine engine, ReadResponse version, Executor encoders) {
     ExportBuilder builder =
         new ExportBuilder(
-            engine, version, name -> StandaloneExport.PREFIX + "metadata/" + name, true, encoders);
-    return builder.finishExport(builder.exportAll());
+            engine,
+            version,
+            name -> StandaloneExport.PREFIX + "metadata/" + name,
+            null,
+            true,
+            encoders);
+    ManifestBuilders manifests = builder.exportAll();
+    return builder.finishExport(manifests.data().build(), manifests.deletes().build());
   }
 
-  /**
-   * Writes one manifest for each page of the sorted index, so each covers a partition range.
-   * Returns the files of the growing manifest, as {@link #exportChanges} does.
-   */
-  private List<DataFile> exportAll() {
+  /** Writes one manifest for each page of the sorted index, so each covers a partition range. */
+  private ManifestBuilders exportAll() {
+    ManifestBuilders manifests = createBuilders(ManifestSet.EMPTY, ManifestSet.EMPTY);
     ReadRequest.Builder request =
         ReadRequest.newBuilder()
             .setVersion(version.getVersion())
@@ -122,17 +131,19 @@ final class ExportBuilder {
     ByteString token = ByteString.EMPTY;
     do {
       ReadResponse page = engine.readSnapshot(request.setResumeToken(token).build()).join();
-      addManifest(() -> Manifest.writeManifest(FileList.fromBytes(page.getFiles()), layout, files));
+      FileList pageFiles = FileList.fromBytes(page.getFiles());
+      manifests.data().addManifest(pageFiles);
+      manifests.deletes().addManifest(pageFiles.stream().filter(ExportBuilder::hasVector).toList());
       token = page.getResumeToken();
     } while (!token.isEmpty());
-    return List.of();
+    return manifests;
   }
 
   /**
    * Reuses the manifests of {@code previous}, which has the same lease, that lost no file, unless a
    * full export is necessary or cheaper.
    */
-  private List<DataFile> exportChanges(Export previous) {
+  private ManifestBuilders exportChanges(Export previous) {
     long commitCount = version.getVersion() - previous.version().getVersion();
     if (!layout.canReuseManifestsOf(previous.layout())
         || commitCount
@@ -140,36 +151,29 @@ final class ExportBuilder {
                 + version.getFileCount() / FILE_COUNT_PER_REPLAYED_COMMIT) {
       return exportAll();
     }
-    Set<DataFile> added = new TreeSet<>(previous.recentFiles());
-    Set<String> removedLocations = new HashSet<>();
-    return collectChanges(previous.version().getVersion(), added, removedLocations)
-        ? applyChanges(previous, added, removedLocations)
-        : exportAll();
+    ManifestBuilders manifests =
+        createBuilders(previous.dataManifests(), previous.deleteManifests());
+    return collectChanges(previous.version().getVersion(), manifests) ? manifests : exportAll();
   }
 
-  private List<DataFile> applyChanges(
-      Export previous, Set<DataFile> added, Set<String> removedLocations) {
-    long[] removedHashes = Manifest.hashLocations(removedLocations);
-    for (Manifest manifest : previous.fullManifests()) {
-      if (manifest.mayContainAny(removedHashes)) {
-        addManifest(() -> manifest.removeFiles(removedLocations, layout, files));
-      } else {
-        fullManifests.add(manifest);
-      }
-    }
-    if (added.size() < MAX_RECENT_FILE_COUNT) {
-      // The copy keeps the decoded pages, which the files are views of, from staying in memory.
-      return FileList.of(added);
-    }
-    for (List<DataFile> group : Lists.partition(List.copyOf(added), MAX_MANIFEST_FILE_COUNT)) {
-      addManifest(() -> Manifest.writeManifest(group, layout, files));
-    }
-    return List.of();
+  private ManifestBuilders createBuilders(ManifestSet data, ManifestSet deletes) {
+    return new ManifestBuilders(
+        new ManifestSet.Builder(data, this::writeDataManifest, layout, files, encoders),
+        new ManifestSet.Builder(deletes, this::writeDeleteManifest, layout, files, encoders));
+  }
+
+  private Manifest writeDataManifest(List<DataFile> dataFiles) {
+    return Manifest.writeDataFiles(
+        Iterables.transform(dataFiles, layout.createFileConverter()::apply), layout, files);
+  }
+
+  private Manifest writeDeleteManifest(List<DataFile> dataFiles) {
+    return Manifest.writeDeleteFiles(
+        positionDeletes.convertVectors(dataFiles, layout), layout, files);
   }
 
   /** Returns false if too many files changed. */
-  private boolean collectChanges(
-      long afterVersion, Set<DataFile> added, Set<String> removedLocations) {
+  private boolean collectChanges(long afterVersion, ManifestBuilders manifests) {
     ChangesRequest.Builder request =
         ChangesRequest.newBuilder()
             .setAfterVersion(afterVersion)
@@ -179,40 +183,49 @@ final class ExportBuilder {
       for (TimestampedEntry entry : page.getEntriesList()) {
         DataChange change = entry.getEntry().getData();
         long changedCount = change.getAdded().getFileCount() + change.getRemoved().getFileCount();
-        if (changedCount + added.size() + removedLocations.size() > MAX_CHANGED_FILE_COUNT) {
+        if (changedCount
+                + manifests.data().countChangedFiles()
+                + manifests.deletes().countChangedFiles()
+            > MAX_CHANGED_FILE_COUNT) {
           return false;
         }
-        for (DataFile removed : loadFiles(change.getRemoved())) {
-          if (!added.remove(removed)) {
-            removedLocations.add(layout.getLocation(removed));
-          }
-        }
-        Iterables.addAll(added, loadFiles(change.getAdded()));
+        applyChange(
+            loadFilesByPath(change.getRemoved()), loadFilesByPath(change.getAdded()), manifests);
       }
       request.setAfterVersion(page.getThroughVersion());
     }
     return true;
   }
 
-  private Iterable<DataFile> loadFiles(FileSet set) {
-    return Iterables.concat(FileSets.loadFiles(set, engine.getParts(), part -> true).join());
+  /** A path that is both removed and added has a new vector, and keeps its data manifest. */
+  private static void applyChange(
+      Map<String, DataFile> removed, Map<String, DataFile> added, ManifestBuilders manifests) {
+    Maps.filterKeys(removed, path -> !added.containsKey(path))
+        .values()
+        .forEach(manifests.data()::removeFile);
+    Maps.filterKeys(added, path -> !removed.containsKey(path))
+        .values()
+        .forEach(manifests.data()::addFile);
+    removed.values().stream()
+        .filter(ExportBuilder::hasVector)
+        .forEach(manifests.deletes()::removeFile);
+    added.values().stream().filter(ExportBuilder::hasVector).forEach(manifests.deletes()::addFile);
   }
 
-  private void addManifest(Supplier<Manifest> writer) {
-    if (pendingManifests.size() == MAX_PENDING_MANIFEST_COUNT) {
-      fullManifests.add(pendingManifests.remove().join());
-    }
-    pendingManifests.add(CompletableFuture.supplyAsync(writer, encoders));
+  private static boolean hasVector(DataFile file) {
+    return file.findDeletionVector().isPresent();
   }
 
-  private byte[] finishExport(List<DataFile> recentFiles) {
-    pendingManifests.forEach(manifest -> fullManifests.add(manifest.join()));
-    fullManifests.removeIf(manifest -> manifest.getFileCount() == 0);
-    List<Manifest> manifests = new ArrayList<>(fullManifests);
-    if (!recentFiles.isEmpty()) {
-      manifests.add(Manifest.writeManifest(recentFiles, layout, files));
-    }
-    long fileCount = manifests.stream().mapToLong(Manifest::getFileCount).sum();
+  private Map<String, DataFile> loadFilesByPath(FileSet set) {
+    return Maps.uniqueIndex(
+        Iterables.concat(FileSets.loadFiles(set, engine.getParts(), part -> true).join()),
+        DataFile::getPhysicalPath);
+  }
+
+  private byte[] finishExport(ManifestSet data, ManifestSet deletes) {
+    List<Manifest> manifests = new ArrayList<>(data.manifests());
+    manifests.addAll(deletes.manifests());
+    long fileCount = data.getFileCount();
     checkState(
         fileCount == version.getFileCount(),
         "The export of version=%s has %s files, expected %s",

@@ -18,7 +18,7 @@ import org.apache.iceberg.io.OutputFile;
 /** The objects that one export writes. Thread-safe. */
 @SuppressWarnings("serial") // Iceberg's interface is serializable, but this instance stays local.
 final class ExportFiles implements FileIO {
-  private static final int MAX_PENDING_WRITE_COUNT = 16;
+  private static final int MAX_PENDING_WRITE_COUNT = 64;
 
   private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_COUNT);
   private final ObjectStore store;

@@ -8,11 +8,13 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.state.TableState;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
@@ -72,7 +74,7 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   private final LoadingCache<String, TableExporter> exporters;
 
   private final ExportThreads threads = ExportThreads.createExecutor();
-  private final ScanPlanner planner = new ScanPlanner();
+  private final ScanPlanner planner = new ScanPlanner(this::getPositionDeletes);
 
   public IcebergEndpoint(
       EnginePool pool, RecordCommitter committer, RequestGate gate, Scheduler scheduler) {
@@ -187,6 +189,11 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
           200, Map.of("namespaces", hasParent ? List.of() : List.of(List.of(NAMESPACE))));
     }
     return NOT_FOUND;
+  }
+
+  private PositionDeletes getPositionDeletes(TableEngine engine) {
+    TableState state = engine.findState().orElseThrow();
+    return exporters.getUnchecked(engine.getName()).getPositionDeletes(state).join();
   }
 
   private HttpResponse serveTable(HttpRequest request, String table, String action) {

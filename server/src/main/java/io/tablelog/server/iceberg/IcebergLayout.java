@@ -101,7 +101,7 @@ final class IcebergLayout {
 
   /** Returns the absolute location of {@code file}. An imported file's path already is one. */
   String getLocation(DataFile file) {
-    String path = file.getPath();
+    String path = file.getPhysicalPath();
     return path.startsWith(Upload.DATA_PREFIX) ? store.getLocation(path) : path;
   }
 

@@ -1,7 +1,6 @@
 package io.tablelog.server.iceberg;
 
 import com.google.common.collect.Iterables;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Upload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,19 +9,26 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.GenericManifestFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.OutputFile;
 
 /**
  * An exported manifest. It has no snapshot id of its own, so any snapshot can list it. Immutable.
  *
- * @param locationHashes the sorted hashes of its files' locations: 8 bytes a file find the
+ * @param locationHashes the sorted hashes of its data files' locations: 8 bytes a file find the
  *     manifests that a removal may affect
  * @param importedNullIds the partition columns in which one of its imported files is null
  */
@@ -31,10 +37,26 @@ record Manifest(ManifestFile file, long[] locationHashes, Set<Integer> importedN
   private static final Map<String, String> WRITER_PROPERTIES =
       Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
 
-  static Manifest writeManifest(
-      Collection<DataFile> dataFiles, IcebergLayout layout, ExportFiles files) {
+  static Manifest writeDataFiles(
+      Iterable<DataFile> entries, IcebergLayout layout, ExportFiles files) {
     return writeEntries(
-        Iterables.transform(dataFiles, layout.createFileConverter()::apply), layout, files);
+        entries,
+        output ->
+            ManifestFiles.write(
+                SnapshotWriter.FORMAT_VERSION, layout.getSpec(), output, null, WRITER_PROPERTIES),
+        layout,
+        files);
+  }
+
+  static Manifest writeDeleteFiles(
+      Iterable<DeleteFile> entries, IcebergLayout layout, ExportFiles files) {
+    return writeEntries(
+        entries,
+        output ->
+            ManifestFiles.writeDeleteManifest(
+                SnapshotWriter.FORMAT_VERSION, layout.getSpec(), output, null, WRITER_PROPERTIES),
+        layout,
+        files);
   }
 
   int getFileCount() {
@@ -48,32 +70,50 @@ record Manifest(ManifestFile file, long[] locationHashes, Set<Integer> importedN
     return Arrays.stream(probes).anyMatch(hash -> Arrays.binarySearch(searched, hash) >= 0);
   }
 
-  /** Writes a copy of this manifest without {@code locations}. */
+  /** Writes a copy of this manifest without the entries for the data files at {@code locations}. */
   Manifest removeFiles(Set<String> locations, IcebergLayout layout, ExportFiles files) {
     ManifestFile readable = GenericManifestFile.copyOf(file).withSnapshotId(0L).build();
-    try (ManifestReader<org.apache.iceberg.DataFile> reader =
-        ManifestFiles.read(readable, files, Map.of(layout.getSpec().specId(), layout.getSpec()))) {
-      return writeEntries(
-          Iterables.filter(reader, entry -> !locations.contains(entry.location())), layout, files);
+    Map<Integer, PartitionSpec> specs = Map.of(layout.getSpec().specId(), layout.getSpec());
+    return file.content() == ManifestContent.DATA
+        ? copyEntries(
+            ManifestFiles.read(readable, files, specs),
+            locations,
+            entries -> writeDataFiles(entries, layout, files))
+        : copyEntries(
+            ManifestFiles.readDeleteManifest(readable, files, specs),
+            locations,
+            entries -> writeDeleteFiles(entries, layout, files));
+  }
+
+  private static <F extends ContentFile<F>> Manifest copyEntries(
+      ManifestReader<F> reader,
+      Set<String> removedLocations,
+      Function<Iterable<F>, Manifest> write) {
+    try (reader) {
+      return write.apply(
+          Iterables.filter(reader, entry -> !removedLocations.contains(getDataLocation(entry))));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
   /** Holds one entry at a time: a list of them would survive collections and lengthen pauses. */
-  private static Manifest writeEntries(
-      Iterable<org.apache.iceberg.DataFile> entries, IcebergLayout layout, ExportFiles files) {
+  private static <F extends ContentFile<F>> Manifest writeEntries(
+      Iterable<F> entries,
+      Function<OutputFile, ManifestWriter<F>> openWriter,
+      IcebergLayout layout,
+      ExportFiles files) {
     InMemoryOutputFile output = new InMemoryOutputFile(files.allocateLocation(".avro"));
-    ManifestWriter<org.apache.iceberg.DataFile> writer =
-        ManifestFiles.write(
-            SnapshotWriter.FORMAT_VERSION, layout.getSpec(), output, null, WRITER_PROPERTIES);
+    ManifestWriter<F> writer = openWriter.apply(output);
     LongStream.Builder hashes = LongStream.builder();
     Set<Integer> importedNullIds = new HashSet<>();
     try (writer) {
-      for (org.apache.iceberg.DataFile entry : entries) {
+      for (F entry : entries) {
         writer.add(entry);
-        layout.collectImportedNullIds(entry, importedNullIds);
-        hashes.add(Upload.hashKey(entry.location()));
+        if (entry instanceof DataFile dataFile) {
+          layout.collectImportedNullIds(dataFile, importedNullIds);
+        }
+        hashes.add(Upload.hashKey(getDataLocation(entry)));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -84,6 +124,10 @@ record Manifest(ManifestFile file, long[] locationHashes, Set<Integer> importedN
       files.writeFile(output.location(), output.toByteArray());
     }
     return manifest;
+  }
+
+  private static String getDataLocation(ContentFile<?> entry) {
+    return entry instanceof DeleteFile deletes ? deletes.referencedDataFile() : entry.location();
   }
 
   static long[] hashLocations(Collection<String> locations) {

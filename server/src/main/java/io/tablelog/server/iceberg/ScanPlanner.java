@@ -5,18 +5,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.index.FilePage;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.TableDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -28,6 +31,12 @@ final class ScanPlanner {
   /** Bounds the memory and the processors that plans take from commits. */
   private final Semaphore permits =
       new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
+
+  private final Function<TableEngine, PositionDeletes> getPositionDeletes;
+
+  ScanPlanner(Function<TableEngine, PositionDeletes> getPositionDeletes) {
+    this.getPositionDeletes = getPositionDeletes;
+  }
 
   /** Answers a PlanTableScanRequest. Blocks. */
   byte[] planScan(TableEngine engine, byte[] request) {
@@ -65,9 +74,14 @@ final class ScanPlanner {
             FilterConverter.convertFilter(ExpressionParser.fromJson(scan.getFilterJson()), columns)
                 .bindToSchema(layout.getDefinition().getSchema())
                 .toProto());
+    ReadResponse page = engine.readSnapshot(request.build()).join();
+    FileList files = FileList.fromBytes(page.getFiles());
     return encodePage(
         scan,
-        engine.readSnapshot(request.build()).join(),
+        new FilePage(files, page.getResumeToken()),
+        files.stream().anyMatch(file -> file.findDeletionVector().isPresent())
+            ? getPositionDeletes.apply(engine).convertVectors(files, layout)
+            : List.of(),
         layout,
         converter.andThen(
             file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
@@ -84,7 +98,8 @@ final class ScanPlanner {
 
   private byte[] encodePage(
       ScanRequest scan,
-      ReadResponse page,
+      FilePage page,
+      List<DeleteFile> deleteFiles,
       IcebergLayout layout,
       Function<io.tablelog.core.file.DataFile, DataFile> converter,
       boolean isFirstPage) {
@@ -96,20 +111,25 @@ final class ScanPlanner {
         json.writeStringField("status", "completed");
         json.writeStringField("plan-id", Long.toString(scan.getSnapshotId()));
       }
-      FileList files = FileList.fromBytes(page.getFiles());
-
+      FileList files = page.files();
       String residual = scan.getFilterJson();
       int index = 0;
+      int deleteCount = 0;
       json.writeArrayFieldStart("file-scan-tasks");
       while (index < files.size() && output.size() < RESPONSE_BYTE_COUNT) {
-        writeTask(json, converter.apply(files.get(index++)), layout, residual);
+        io.tablelog.core.file.DataFile file = files.get(index++);
+        int deleteIndex = file.findDeletionVector().isPresent() ? deleteCount++ : -1;
+        writeTask(json, converter.apply(file), deleteIndex, layout, residual);
+      }
+      json.writeEndArray();
+      json.writeArrayFieldStart("delete-files");
+      for (DeleteFile deleteFile : deleteFiles.subList(0, deleteCount)) {
+        ContentFileParser.toJson(deleteFile, layout.getSpec(), json);
       }
       json.writeEndArray();
       // A resume token is the sort key of the next file.
       byte[] token =
-          index < files.size()
-              ? files.get(index).getSortKey()
-              : page.getResumeToken().toByteArray();
+          index < files.size() ? files.get(index).getSortKey() : page.resumeToken().toByteArray();
       if (token.length > 0) {
         json.writeArrayFieldStart("plan-tasks");
         json.writeString(scan.formatPlanTask(token));
@@ -124,11 +144,18 @@ final class ScanPlanner {
     return output.toByteArray();
   }
 
+  /** {@code deleteIndex} is an index into the response's delete files, or negative for none. */
   private static void writeTask(
-      JsonGenerator json, DataFile file, IcebergLayout layout, String filter) throws IOException {
+      JsonGenerator json, DataFile file, int deleteIndex, IcebergLayout layout, String filter)
+      throws IOException {
     json.writeStartObject();
     json.writeFieldName("data-file");
     ContentFileParser.toJson(file, layout.getSpec(), json);
+    if (deleteIndex >= 0) {
+      json.writeArrayFieldStart("delete-file-references");
+      json.writeNumber(deleteIndex);
+      json.writeEndArray();
+    }
     // The field is optional, but without it Spark fails and pyiceberg counts unfiltered rows.
     json.writeFieldName("residual-filter");
     json.writeRawValue(filter);

@@ -81,6 +81,14 @@ final class TableExporter {
     return update;
   }
 
+  /** Returns the converter under a fresh lease. Any export has one, however old its version. */
+  CompletableFuture<PositionDeletes> getPositionDeletes(TableState head) {
+    Export export = newest;
+    return export != null && export.lease().isFresh(head)
+        ? completedFuture(export.positionDeletes())
+        : exportHead(head).thenApply(Export::positionDeletes);
+  }
+
   private Export updateExport(TableState head) {
     Export export =
         takeReplacement(head)

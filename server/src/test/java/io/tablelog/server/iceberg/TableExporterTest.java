@@ -176,7 +176,9 @@ final class TableExporterTest {
     Export wide = loadTable();
 
     assertThat(wide.lease()).isSameAs(narrow.lease());
-    assertThat(wide.fullManifests()).hasSize(1).doesNotContainAnyElementsOf(narrow.fullManifests());
+    assertThat(wide.dataManifests().manifests())
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(narrow.dataManifests().manifests());
   }
 
   @Test

@@ -51,7 +51,8 @@ public final class DeletionVectorWriter {
    */
   public DeletionVector addVector(DataFile file, RoaringBitmap positions, long deletionTimeMs) {
     checkArgument(
-        !positions.isEmpty() && Integer.toUnsignedLong(positions.last()) < file.getRowCount(),
+        !positions.isEmpty()
+            && Integer.toUnsignedLong(positions.last()) < file.getPhysicalRowCount(),
         "The deleted positions of %s are empty or exceed its rows",
         file);
     if (blobs.isEmpty()) {
@@ -68,7 +69,7 @@ public final class DeletionVectorWriter {
                 .deletionVector()
                 .map(current -> Math.min(current.oldestDeletionTimeMs(), deletionTimeMs))
                 .orElse(deletionTimeMs));
-    String path = file.getPath();
+    String path = file.getPhysicalPath();
     blobs.add(new Blob(ExternalStores.isAbsolute(path) ? path : store.getLocation(path), vector));
     content.writeBytes(blob);
     if (content.size() >= TARGET_BYTE_COUNT) {
