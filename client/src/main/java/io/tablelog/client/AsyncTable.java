@@ -303,7 +303,8 @@ public final class AsyncTable {
     return beginBlindCommit(operation)
         .thenCompose(
             staging ->
-                Failures.callTranslated(() -> staging.stageFiles(files))
+                Failures.callTranslated(
+                        () -> FileSets.stageFiles(files, staging.createPartWriter()))
                     .thenCompose(commitSet)
                     .whenComplete(
                         (committed, failure) -> {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.format.AlterTable;
@@ -14,6 +15,7 @@ import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
@@ -27,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncTransaction {
   private final TableSession session;
   private final HeldLease lease;
+  private final HoldState hold;
 
   /** Its lock also guards the fields below, so no read is recorded while a request is built. */
   private final PendingCommit commit;
@@ -51,6 +55,10 @@ public final class AsyncTransaction {
     this.lease = lease;
     this.commit = new PendingCommit(session, lease, "write");
     this.snapshot = snapshot;
+    this.hold = new HoldState(session.getScheduler());
+    if (snapshot.getFormatVersion() >= 2) {
+      commit.allowAmendments();
+    }
   }
 
   public Snapshot getSnapshot() {
@@ -141,15 +149,41 @@ public final class AsyncTransaction {
 
   public CompletableFuture<Void> reserveRows(Predicate predicate, Duration duration) {
     return Failures.callTranslated(
-        () -> {
-          checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
-          return lease.renewLease(
-              RenewLease.newBuilder()
-                  .setReservation(
-                      Reservation.newBuilder()
-                          .setPredicate(getSnapshot().bindPredicate(predicate).toProto())
-                          .setDurationMs(duration.toMillis())));
-        });
+        () ->
+            lease.renewLease(
+                RenewLease.newBuilder().setReservation(createReservation(predicate, duration))));
+  }
+
+  public CompletableFuture<Void> reserveRewrites(Predicate predicate, Duration duration) {
+    return getSnapshot().getFormatVersion() < 2
+        ? completedFuture(null)
+        : Failures.callTranslated(
+            () ->
+                lease.renewLease(
+                    RenewLease.newBuilder()
+                        .setRewriteReservation(createReservation(predicate, duration))));
+  }
+
+  public CompletableFuture<Void> stageFiles() {
+    return Failures.callTranslated(() -> commit.stageLists(createRequest()));
+  }
+
+  public void requestHold(Duration maxDuration) {
+    hold.setMaxDuration(maxDuration);
+  }
+
+  public boolean isHolding() {
+    return hold.isHolding();
+  }
+
+  public int getLostHoldCount() {
+    return hold.getLostCount();
+  }
+
+  public CompletableFuture<Void> releaseHold() {
+    boolean wasHolding = hold.isHolding();
+    hold.recordRelease();
+    return wasHolding ? reserveRows(Predicates.alwaysTrue(), Duration.ZERO) : completedFuture(null);
   }
 
   public CompletableFuture<Void> checkConflicts() {
@@ -157,7 +191,7 @@ public final class AsyncTransaction {
         () -> {
           CommitRequest.Builder request = createRequest();
           return commit
-              .stageFiles(commit.getRemovedFiles())
+              .stageRemovals()
               .thenCompose(
                   removed -> {
                     request
@@ -182,13 +216,23 @@ public final class AsyncTransaction {
   public CompletableFuture<List<Change>> advanceReadVersion() {
     return Failures.callTranslated(
         () ->
-            session
-                .readSnapshot(TableSession.selectHead(Duration.ZERO))
-                .thenCompose(this::advanceTo));
+            hold.takeGrant()
+                .map(grant -> advanceTo(session.acceptHead(grant.getHead()), grant.getChanges()))
+                .orElseGet(this::advanceToHead));
   }
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {
-    return completeRemovals().thenCompose(unused -> commit.sendRequest(batch, this::createRequest));
+    return completeRemovals()
+        .thenCompose(unused -> commit.sendRequest(batch, this::createRequest))
+        .whenComplete(
+            (committed, failure) -> {
+              if (failure != null
+                  && Futures.unwrapFailure(failure) instanceof CommitConflictException conflict) {
+                hold.recordRefusal(conflict.getHold());
+              } else {
+                hold.recordRelease();
+              }
+            });
   }
 
   public CompletableFuture<Committed> commitWithoutBatchId() {
@@ -253,6 +297,7 @@ public final class AsyncTransaction {
       CommitRequest.Builder request =
           CommitRequest.newBuilder().setReadVersion(snapshot.getVersion());
       reads.forEach(predicate -> request.addReadPredicates(predicate.toProto()));
+      hold.addHoldRequest(request);
       if (alteration != null) {
         request.setAlteration(alteration);
       }
@@ -271,7 +316,22 @@ public final class AsyncTransaction {
     }
   }
 
-  private CompletableFuture<List<Change>> advanceTo(Snapshot head) {
+  private Reservation createReservation(Predicate predicate, Duration duration) {
+    checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
+    return Reservation.newBuilder()
+        .setPredicate(getSnapshot().bindPredicate(predicate).toProto())
+        .setDurationMs(duration.toMillis())
+        .build();
+  }
+
+  private CompletableFuture<List<Change>> advanceToHead() {
+    return session
+        .readSnapshot(TableSession.selectHead(Duration.ZERO))
+        .thenCompose(head -> advanceTo(head, ChangesResponse.getDefaultInstance()));
+  }
+
+  /** {@code knownEntries} are the first entries after the read version, and may be none. */
+  private CompletableFuture<List<Change>> advanceTo(Snapshot head, ChangesResponse knownEntries) {
     synchronized (commit) {
       commit.checkModifiable();
       long readVersion = snapshot.getVersion();
@@ -286,20 +346,28 @@ public final class AsyncTransaction {
       java.util.function.Predicate<DataFile> isRelevant =
           file -> readsAll || removed.contains(file) || readSet.mayMatch(file);
       List<Change> changes = new ArrayList<>();
-      return new ChangeReader(session)
-          .forEachChange(
-              readVersion,
-              head.getVersion(),
-              filter,
-              change -> {
-                Change reduced =
-                    new Change(
-                        change.entry(),
-                        change.addedFiles().stream().filter(isRelevant).toList(),
-                        change.removedFiles().stream().filter(isRelevant).toList());
-                if (ChangeReader.hasEffect(reduced)) {
-                  changes.add(reduced);
-                }
+      Consumer<Change> addChange =
+          change -> {
+            Change reduced =
+                new Change(
+                    change.entry(),
+                    change.addedFiles().stream().filter(isRelevant).toList(),
+                    change.removedFiles().stream().filter(isRelevant).toList());
+            if (ChangeReader.hasEffect(reduced)) {
+              changes.add(reduced);
+            }
+          };
+      ChangeReader reader = new ChangeReader(session);
+      return reader
+          .loadChanges(knownEntries, filter)
+          .thenCompose(
+              known -> {
+                known.items().forEach(addChange);
+                return reader.forEachChange(
+                    Math.max(readVersion, known.throughVersion()),
+                    head.getVersion(),
+                    filter,
+                    addChange);
               })
           .thenApply(
               unused -> {

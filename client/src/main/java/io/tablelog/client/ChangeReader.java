@@ -46,23 +46,24 @@ final class ChangeReader {
   CompletableFuture<VersionPage<Change>> readChanges(
       long afterVersion, long throughVersion, BoundPredicate predicate) {
     return readEntries(afterVersion, throughVersion, predicate)
-        .thenCompose(
-            page -> {
-              List<TimestampedEntry> entries = limitFileCount(page.getEntriesList());
-              long coveredVersion =
-                  entries.size() == page.getEntriesCount()
-                      ? page.getThroughVersion()
-                      : entries.get(entries.size() - 1).getEntry().getVersion();
-              return Futures.mapConcurrently(
-                      entries, LOAD_CONCURRENCY, entry -> loadChange(entry, predicate))
-                  .thenApply(
-                      changes ->
-                          new VersionPage<>(
-                              predicate.equals(BoundPredicate.ALWAYS_TRUE)
-                                  ? changes
-                                  : changes.stream().filter(ChangeReader::hasEffect).toList(),
-                              coveredVersion));
-            });
+        .thenCompose(page -> loadChanges(page, predicate));
+  }
+
+  CompletableFuture<VersionPage<Change>> loadChanges(
+      ChangesResponse page, BoundPredicate predicate) {
+    List<TimestampedEntry> entries = limitFileCount(page.getEntriesList());
+    long coveredVersion =
+        entries.size() == page.getEntriesCount()
+            ? page.getThroughVersion()
+            : entries.get(entries.size() - 1).getEntry().getVersion();
+    return Futures.mapConcurrently(entries, LOAD_CONCURRENCY, entry -> loadChange(entry, predicate))
+        .thenApply(
+            changes ->
+                new VersionPage<>(
+                    predicate.equals(BoundPredicate.ALWAYS_TRUE)
+                        ? changes
+                        : changes.stream().filter(ChangeReader::hasEffect).toList(),
+                    coveredVersion));
   }
 
   /** Passes all the changes in a range to {@code consumer}, in version order. */

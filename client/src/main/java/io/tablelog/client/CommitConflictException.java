@@ -2,6 +2,9 @@ package io.tablelog.client;
 
 import com.google.common.collect.ImmutableList;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.message.HoldResponse;
+import io.tablelog.core.message.Refusal;
 import java.util.List;
 
 /**
@@ -13,12 +16,13 @@ public final class CommitConflictException extends CommitRefusedException {
 
   private final long conflictingVersion;
   private final ImmutableList<DataFile> conflictingFiles;
+  private final HoldResponse hold;
 
-  CommitConflictException(
-      String message, long conflictingVersion, List<DataFile> conflictingFiles) {
-    super(message);
-    this.conflictingVersion = conflictingVersion;
-    this.conflictingFiles = ImmutableList.copyOf(conflictingFiles);
+  CommitConflictException(Refusal refusal) {
+    super(refusal.getMessage());
+    this.conflictingVersion = refusal.getVersion();
+    this.conflictingFiles = ImmutableList.copyOf(FileList.fromBytes(refusal.getFiles()));
+    this.hold = refusal.getHold();
   }
 
   /** Returns the version that caused the conflict, or 0 if only the files are known. */
@@ -29,5 +33,9 @@ public final class CommitConflictException extends CommitRefusedException {
   /** Returns some of the files that caused the conflict. Each names its partition. */
   public List<DataFile> getConflictingFiles() {
     return conflictingFiles;
+  }
+
+  HoldResponse getHold() {
+    return hold;
   }
 }

@@ -1,6 +1,5 @@
 package io.tablelog.client;
 
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.lease.RefusalException;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
@@ -76,8 +75,7 @@ final class Failures {
     String message = refusal.getMessage();
     return switch (refusal.getReason()) {
       case CONFLICT, FILE_NOT_LIVE, SUPERSEDED, UNRECOGNIZED ->
-          new CommitConflictException(
-              message, refusal.getVersion(), FileList.fromBytes(refusal.getFiles()));
+          new CommitConflictException(refusal);
       case LEASE_CLOSED -> new LeaseClosedException(message);
       case SOURCE_MISMATCH -> new SourceIdMismatchException(message, refusal.getVersion());
       case TABLE_DROPPED -> new TableDroppedException(message);

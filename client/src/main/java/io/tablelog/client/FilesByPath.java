@@ -8,6 +8,7 @@ import io.tablelog.core.file.FileList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Files with distinct paths, in insertion order. Not thread-safe.
@@ -60,8 +61,10 @@ final class FilesByPath {
     }
   }
 
-  boolean containsPath(DataFile file) {
-    return storedFileCount > 0 && slots[findSlotIndex(file)] != 0;
+  /** Returns the file that has the path of {@code file}, or null. */
+  @Nullable DataFile findFile(DataFile file) {
+    long slot = storedFileCount == 0 ? 0 : slots[findSlotIndex(file)];
+    return slot == 0 ? null : getFile(slot);
   }
 
   List<DataFile> listFiles() {

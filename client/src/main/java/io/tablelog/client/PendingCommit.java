@@ -1,7 +1,6 @@
 package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSet;
 import io.tablelog.core.file.DataFile;
@@ -9,7 +8,7 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
-import io.tablelog.core.index.FileSets;
+import io.tablelog.core.index.StagedFiles;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
@@ -24,12 +23,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The files and the lease of one commit, from its beginning to its outcome. Thread-safe. */
 final class PendingCommit {
+  /** A commit may send this many times as much inline as {@link #stageLists} leaves unstaged. */
+  private static final int COMMIT_INLINE_FACTOR = 4;
+
   private final TableSession session;
   private final HeldLease lease;
   private final Upload upload;
   private final FileAllocator allocator;
-  private final FilesByPath added = new FilesByPath();
-  private final FilesByPath removed = new FilesByPath();
+  private final PendingFiles added;
+  private final PendingFiles removed;
+
+  /** Stays 0 unless the table's format lets staged lists be amended. */
+  private long maxUnstagedByteCount;
+
   private String operation;
   private @Nullable CompletableFuture<Void> release;
 
@@ -45,6 +51,8 @@ final class PendingCommit {
     this.upload = lease.allocateUpload();
     this.allocator = new FileAllocator(upload, session.getScheduler());
     this.operation = operation;
+    this.added = new PendingFiles(this::createPartWriter);
+    this.removed = new PendingFiles(this::createPartWriter);
   }
 
   FileAllocator getFileAllocator() {
@@ -131,11 +139,23 @@ final class PendingCommit {
     return removed.listFiles();
   }
 
-  /** Stages a large list under a new upload, so that a refused attempt leaves only orphans. */
-  CompletableFuture<FileSet> stageFiles(List<DataFile> files) {
-    return files.isEmpty()
-        ? completedFuture(FileSet.getDefaultInstance())
-        : FileSets.stageFiles(files, new PartWriter(session.getParts(), lease::allocateUpload));
+  /** Returns a writer to a new upload, so that a list which is never committed is an orphan. */
+  PartWriter createPartWriter() {
+    return new PartWriter(session.getParts(), lease::allocateUpload);
+  }
+
+  synchronized void allowAmendments() {
+    maxUnstagedByteCount = StagedFiles.getMaxInlineByteCount(session.getParts());
+  }
+
+  synchronized CompletableFuture<FileSet> stageRemovals() {
+    return removed.createSet(maxUnstagedByteCount, CompletableFuture::completedFuture);
+  }
+
+  /** Stages what the commit that {@code request} starts would otherwise have to stage. */
+  synchronized CompletableFuture<Void> stageLists(CommitRequest.Builder request) {
+    checkModifiable();
+    return addFileSets(request, maxUnstagedByteCount);
   }
 
   /**
@@ -205,20 +225,26 @@ final class PendingCommit {
     CompletableFuture<CommitRequest> staged =
         new FilePresence(session)
             .checkPaths(unknownPaths, batch)
-            .thenCompose(unused -> stageFiles(addedFiles))
             .thenCombine(
-                stageFiles(getRemovedFiles()),
-                (addedSet, removedSet) -> {
-                  request
-                      .getRecordBuilder()
-                      .getEntryBuilder()
-                      .getDataBuilder()
-                      .setAdded(addedSet)
-                      .setRemoved(removedSet);
-                  return session.labelRequest(request, batch, label);
-                });
+                addFileSets(request, COMMIT_INLINE_FACTOR * maxUnstagedByteCount),
+                (present, listed) -> session.labelRequest(request, batch, label));
     sent = new SentRequest(batch, staged);
     return sent;
+  }
+
+  private CompletableFuture<Void> addFileSets(
+      CommitRequest.Builder request, long maxAmendedByteCount) {
+    return added
+        .createSet(maxAmendedByteCount, CompletableFuture::completedFuture)
+        .thenAcceptBoth(
+            removed.createSet(maxAmendedByteCount, CompletableFuture::completedFuture),
+            (addedSet, removedSet) ->
+                request
+                    .getRecordBuilder()
+                    .getEntryBuilder()
+                    .getDataBuilder()
+                    .setAdded(addedSet)
+                    .setRemoved(removedSet));
   }
 
   private synchronized Stream<String> streamNewPaths(DataFile addition) {

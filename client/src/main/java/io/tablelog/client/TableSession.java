@@ -131,6 +131,15 @@ final class TableSession {
     return readWithDefinition(request).thenApply(this::createSnapshot);
   }
 
+  /** Returns the snapshot for a head that came with another response, and has its definition. */
+  Snapshot acceptHead(ReadResponse head) {
+    checkIncarnation(head);
+    TableDefinition definition = TableDefinition.fromProto(head.getDefinition());
+    recordVersion(head.getVersion());
+    recordDefinition(head.getDefinitionVersion(), definition);
+    return createSnapshot(new Described(head, definition));
+  }
+
   /** Binds to the known definition, and again if the version that is read has another. */
   CompletableFuture<ScanPlan> planScan(ReadRequest.Builder request, Predicate predicate) {
     BoundPredicate bound;

@@ -127,6 +127,53 @@ public final class Transaction implements TableWrite {
     Blocking.awaitResult(transaction.reserveRows(predicate, duration));
   }
 
+  /**
+   * Like {@link #reserveRows}, but delays only commits that remove files, and never an append. The
+   * oldest of several overlapping reservations has priority. Does nothing in format version 1.
+   */
+  public void reserveRewrites(Predicate predicate, Duration duration) {
+    Blocking.awaitResult(transaction.reserveRewrites(predicate, duration));
+  }
+
+  /**
+   * Uploads long lists of added and removed files now. Later commits reuse those lists, and send
+   * only what has changed since.
+   */
+  public void stageFiles() {
+    Blocking.awaitResult(transaction.stageFiles());
+  }
+
+  /**
+   * Makes each commit that is refused for a conflict ask for a <em>hold</em>, which delays the
+   * commits that touch this transaction's reads until it commits. The table grants one if few
+   * changes remain to be examined and its budget allows.
+   *
+   * <p>A hold expires after 0.6 s. Once two are lost, each lasts twice as long as the one before.
+   *
+   * @param maxDuration limits each hold; zero asks for none
+   */
+  public void requestHold(Duration maxDuration) {
+    transaction.requestHold(maxDuration);
+  }
+
+  /**
+   * Returns whether the last refusal granted a hold that has not ended. If so, {@link
+   * #advanceReadVersion} moves to the version at which the hold began, usually without I/O.
+   */
+  public boolean isHolding() {
+    return transaction.isHolding();
+  }
+
+  /** Returns how many holds were followed by another refusal. */
+  public int getLostHoldCount() {
+    return transaction.getLostHoldCount();
+  }
+
+  /** Ends the current hold, if any. Call it before work that would outlast the hold. */
+  public void releaseHold() {
+    Blocking.awaitResult(transaction.releaseHold());
+  }
+
   @Override
   public TableDefinition getDefinition() {
     return transaction.getDefinition();

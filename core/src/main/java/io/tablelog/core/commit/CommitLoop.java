@@ -50,6 +50,7 @@ public final class CommitLoop {
   private final Deque<PendingCommit> queue = new ArrayDeque<>();
   private final BatchTracker batches = new BatchTracker();
   private final Reservations reservations;
+  private final DelayedCommits delayed;
   private final Contention contention;
   private final Yielding yielding;
   private final BurstGathering gathering;
@@ -80,7 +81,8 @@ public final class CommitLoop {
     this.scheduler = scheduler;
     this.creationListener = creationListener;
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
-    this.reservations = new Reservations(scheduler);
+    this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
+    this.delayed = new DelayedCommits(scheduler, loop, this::enqueueCommit);
     this.contention = new Contention(serverAddress, scheduler);
     this.yielding = new Yielding(store, probe, scheduler, !serverAddress.isEmpty());
     this.gathering = new BurstGathering(scheduler, loop);
@@ -215,6 +217,7 @@ public final class CommitLoop {
   /** Decides queued requests, and adds those whose answers await the object to {@code decided}. */
   private void fillRound(Round round, TableState state, List<Decided> decided) {
     List<PendingCommit> deferred = new ArrayList<>();
+    delayed.drainTo(queue);
     LargeRequestBudget budget = new LargeRequestBudget(queue);
     try {
       while (!queue.isEmpty() && !round.isFull()) {
@@ -230,6 +233,8 @@ public final class CommitLoop {
           answerWithoutWrite(pending, answer, state);
         } else if (decision instanceof Answer answer) {
           decided.add(new Decided(pending, answer));
+        } else if (decision instanceof Decision.Delayed delay) {
+          delayed.delayCommit(pending, delay.reservedTime());
         } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
           deferred.add(pending);
         } else {
@@ -277,6 +282,7 @@ public final class CommitLoop {
           });
     } else {
       contention.recordLoss(file);
+      reservations.recordLoss(file.getSequence());
       yielding.recordLoss(file, contention.getAttemptTime());
       requeueCommits(decided.stream().map(Decided::pending).toList());
     }

@@ -6,6 +6,7 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** What one round does with a request. */
@@ -17,6 +18,9 @@ sealed interface Decision {
     /** It does not fit in this round's object, or can be checked only once that exists. */
     NEEDS_NEXT_ROUND
   }
+
+  /** A reservation covers the request, for at most {@code reservedTime} more. */
+  record Delayed(Duration reservedTime) implements Decision {}
 
   /** An answer, which holds once the state that it rests on is durable and was the head. */
   sealed interface Answer extends Decision {

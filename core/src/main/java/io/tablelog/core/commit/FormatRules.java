@@ -4,6 +4,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry.ChangeCase;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.LogRecord.KindCase;
+import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.TableFormats;
@@ -92,6 +93,10 @@ public final class FormatRules {
 
   private static boolean needsVersion2(CommitRequest request) {
     LogRecord record = request.getRecord();
+    RenewLease renewal = record.getRenewLease();
+    if (renewal.hasRewriteReservation() || renewal.getReservation().getIsHold()) {
+      return true;
+    }
     return record.hasEntry()
         ? isCompound(request) || !VERSION_1_CHANGES.contains(record.getEntry().getChangeCase())
         : !VERSION_1_CONTROL_KINDS.contains(record.getKindCase()) && !record.hasUpgradeFormat();

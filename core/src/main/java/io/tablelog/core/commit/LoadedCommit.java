@@ -63,6 +63,10 @@ record LoadedCommit(
         damage -> completedFuture(createCommit(request, LoadedSet.EMPTY, LoadedSet.EMPTY, damage)));
   }
 
+  long getTransactionLeaseId() {
+    return record.getEntry().getData().getTransactionLeaseId();
+  }
+
   static boolean isStaged(CommitRequest request) {
     DataChange change = request.getRecord().getEntry().getData();
     return change.getAdded().getPartsCount() + change.getRemoved().getPartsCount() > 0;

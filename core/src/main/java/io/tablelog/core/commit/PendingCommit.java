@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A request in the commit loop, with the results of the work done for it outside the loop. */
 final class PendingCommit {
+  /** The progress of a request's one wait in {@link DelayedCommits}. */
+  enum Wait {
+    NOT_STARTED,
+    STARTED,
+    ENDED
+  }
+
   final CommitRequest request;
   final CompletableFuture<CommitResponse> response = new CompletableFuture<>();
 
@@ -17,6 +24,8 @@ final class PendingCommit {
 
   /** Whether the head has been confirmed since the request arrived. */
   boolean headConfirmed;
+
+  Wait wait = Wait.NOT_STARTED;
 
   PendingCommit(CommitRequest request) {
     this.request = request;

@@ -112,7 +112,12 @@ final class ReadSet {
     return !predicates.isEmpty() && (restores || change.getKind() != DataChange.Kind.COMPACTION);
   }
 
-  private boolean mayHaveRead(DataFile file) {
+  /** Returns a predicate that matches all rows that the transaction has read. */
+  BoundPredicate getPredicate() {
+    return BoundPredicate.or(predicates);
+  }
+
+  boolean mayHaveRead(DataFile file) {
     for (BoundPredicate predicate : predicates) {
       if (predicate.mayMatch(file)) {
         return true;

@@ -13,6 +13,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.Reservation;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
@@ -41,6 +42,7 @@ final class RequestValidator {
     if (request.hasCreation() || request.hasAlteration()) {
       validateDefinitionChange(request);
     }
+    validateDuration(request.getHold().getDurationMs());
     switch (record.getKindCase()) {
       case ENTRY -> validateEntry(record.getEntry());
       case OPEN_LEASE -> validateOpenLease(record.getOpenLease(), request.getLeaseHolder());
@@ -166,16 +168,24 @@ final class RequestValidator {
         MAXIMUM_LEASE_TIMEOUT.toDays());
   }
 
-  private static void validateRenewal(RenewLease renewal) {
-    long durationMs = renewal.getReservation().getDurationMs();
+  private static void validateDuration(long durationMs) {
     requireCondition(
         durationMs >= 0 && durationMs <= TableService.MAX_RESERVATION.toMillis(),
         "The reservation of %d ms must last at most %d s",
         durationMs,
         TableService.MAX_RESERVATION.toSeconds());
-    if (durationMs > 0) {
-      var unused = BoundPredicate.fromProto(renewal.getReservation().getPredicate());
+  }
+
+  private static void validateReservation(Reservation reservation) {
+    validateDuration(reservation.getDurationMs());
+    if (reservation.getDurationMs() > 0) {
+      var unused = BoundPredicate.fromProto(reservation.getPredicate());
     }
+  }
+
+  private static void validateRenewal(RenewLease renewal) {
+    validateReservation(renewal.getReservation());
+    validateReservation(renewal.getRewriteReservation());
     if (renewal.hasDeclaredPredicate()) {
       var unused = BoundPredicate.fromProto(renewal.getDeclaredPredicate());
     }

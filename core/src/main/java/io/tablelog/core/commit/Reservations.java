@@ -4,69 +4,156 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Reservation;
+import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Times the reservations in the log, and finds the commits that they delay. Not thread-safe. */
+/**
+ * Times the reservations in the log and this committer's in-memory hold, and finds the commits that
+ * they delay. No commit depends on them for its correctness. Not thread-safe.
+ */
 final class Reservations {
-  private record Key(long sequence, long leaseId) {}
+  private enum Kind {
+    EXPLICIT,
+    HOLD,
+    /** Delays only the commits that remove files. */
+    REWRITES
+  }
 
-  private record Timer(BoundPredicate predicate, long endNanos) {}
+  private record Key(long sequence, long leaseId, Kind kind) {}
+
+  private record Timer(Key key, BoundPredicate predicate, long endNanos) {
+    boolean coversCommit(LoadedCommit commit) {
+      return (key.kind() != Kind.REWRITES || !commit.files().removedLists().isEmpty())
+          && Iterables.any(commit.files().getAll(), predicate::mayMatch);
+    }
+  }
 
   private final Scheduler scheduler;
+  private final boolean logsAllHolds;
+  private final HoldBudget budget;
 
-  /** Oldest first. */
-  private Map<Key, Timer> timers = new LinkedHashMap<>();
+  /** The reservations in the log, expired ones included. */
+  private Map<Key, Timer> loggedTimers = Map.of();
 
-  Reservations(Scheduler scheduler) {
+  /** Stays here after its holder's commit is accepted, because that log object may lose. */
+  private @Nullable Timer inMemoryHold;
+
+  /** Those of the above whose leases are open, oldest first. */
+  private List<Timer> timers = List.of();
+
+  /** {@code logsAllHolds} is for a direct writer, which sees no other writer's requests. */
+  Reservations(Scheduler scheduler, boolean logsAllHolds) {
     this.scheduler = scheduler;
+    this.logsAllHolds = logsAllHolds;
+    this.budget = new HoldBudget(scheduler);
+  }
+
+  /** Records that another committer's object took the place of the one with {@code sequence}. */
+  void recordLoss(long sequence) {
+    if (loggedTimers.keySet().stream()
+        .anyMatch(key -> key.sequence() == sequence && key.kind() == Kind.HOLD)) {
+      budget.cancelHold();
+    }
   }
 
   /** Takes the current reservations from {@code leases}, and keeps the timers of known ones. */
   void updateReservations(Collection<Lease> leases) {
-    List<Lease> holders =
-        leases.stream()
-            .filter(Lease::hasReservation)
-            .sorted(Comparator.comparingLong(lease -> lease.getReservation().getSequence()))
-            .toList();
-    Map<Key, Timer> current = new LinkedHashMap<>();
-    for (Lease lease : holders) {
-      Key key = new Key(lease.getReservation().getSequence(), lease.getId());
-      Timer known = timers.get(key);
-      current.put(key, known != null ? known : startTimer(lease.getReservation()));
+    Map<Key, Timer> logged = new LinkedHashMap<>();
+    List<Timer> current = new ArrayList<>();
+    for (Lease lease : leases) {
+      Reservation reservation = lease.getReservation();
+      putTimer(logged, lease, reservation, reservation.getIsHold() ? Kind.HOLD : Kind.EXPLICIT);
+      putTimer(logged, lease, lease.getRewriteReservation(), Kind.REWRITES);
+      if (inMemoryHold != null && inMemoryHold.key().leaseId() == lease.getId()) {
+        current.add(inMemoryHold);
+      }
     }
+    current.addAll(logged.values());
+    current.sort(Comparator.comparingLong(timer -> timer.key().sequence()));
+    loggedTimers = logged;
     timers = current;
+    budget.setRemainingHoldTime(findRemainingTime(key -> key.kind() == Kind.HOLD));
   }
 
   /** Returns how long another holder's reservation still covers {@code commit}, or zero. */
   Duration findDelay(LoadedCommit commit) {
-    long ownLeaseId = commit.record().getEntry().getData().getTransactionLeaseId();
-    for (Map.Entry<Key, Timer> reservation : timers.entrySet()) {
-      Timer timer = reservation.getValue();
+    for (Timer timer : timers) {
       long remainingNanos = timer.endNanos() - scheduler.getNanoTime();
-      if (remainingNanos > 0 && reservation.getKey().leaseId() == ownLeaseId) {
+      if (remainingNanos > 0 && timer.key().leaseId() == commit.getTransactionLeaseId()) {
         // A holder yields only to older reservations, so two holders never wait for each other.
         break;
       }
-      if (remainingNanos > 0
-          && Iterables.any(commit.files().getAll(), timer.predicate()::mayMatch)) {
+      if (remainingNanos > 0 && timer.coversCommit(commit)) {
         return Duration.ofNanos(remainingNanos);
       }
     }
     return Duration.ZERO;
   }
 
+  /** Returns how long a lease still delays all conflicting commits, or zero. */
+  Duration findRemainingTime(long leaseId) {
+    return findRemainingTime(key -> key.leaseId() == leaseId && key.kind() != Kind.REWRITES);
+  }
+
+  private Duration findRemainingTime(Predicate<Key> isSelected) {
+    long remainingNanos = 0;
+    for (Timer timer : timers) {
+      if (isSelected.test(timer.key())) {
+        remainingNanos = Math.max(remainingNanos, timer.endNanos() - scheduler.getNanoTime());
+      }
+    }
+    return Duration.ofNanos(remainingNanos);
+  }
+
+  /** A holder that had to wait for an older reservation would stall the others for nothing. */
+  boolean canGrantHold(LoadedCommit commit) {
+    return budget.isAvailable() && findDelay(commit).isZero();
+  }
+
+  boolean mustLogHold(HoldRequest hold) {
+    return logsAllHolds || hold.getIsLogged();
+  }
+
+  /** Starts an in-memory hold, which takes effect at the next {@link #updateReservations}. */
+  void startHold(long sequence, long leaseId, BoundPredicate predicate, Duration duration) {
+    inMemoryHold =
+        new Timer(
+            new Key(sequence, leaseId, Kind.HOLD),
+            predicate,
+            scheduler.getNanoTime() + duration.toNanos());
+  }
+
+  /** Ends any in-memory hold of the lease, at the next {@link #updateReservations}. */
+  void endHold(long leaseId) {
+    if (inMemoryHold != null && inMemoryHold.key().leaseId() == leaseId) {
+      inMemoryHold = null;
+    }
+  }
+
+  private void putTimer(Map<Key, Timer> logged, Lease lease, Reservation reservation, Kind kind) {
+    if (reservation.getDurationMs() > 0) {
+      Key key = new Key(reservation.getSequence(), lease.getId(), kind);
+      Timer known = loggedTimers.get(key);
+      logged.put(key, known != null ? known : startTimer(key, reservation));
+    }
+  }
+
   /** A wrong wall clock can shorten a reservation, but never extend it. */
-  private Timer startTimer(Reservation reservation) {
+  private Timer startTimer(Key key, Reservation reservation) {
     long elapsedMs =
         Math.max(0, scheduler.getWallTime().toEpochMilli() - reservation.getStartTimestampMs());
     Duration remaining = Duration.ofMillis(Math.max(0, reservation.getDurationMs() - elapsedMs));
     return new Timer(
+        key,
         BoundPredicate.fromProto(reservation.getPredicate()),
         scheduler.getNanoTime() + remaining.toNanos());
   }

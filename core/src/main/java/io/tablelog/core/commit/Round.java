@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.Reservation;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.LogFile;
@@ -15,6 +18,8 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.HoldRequest;
+import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseHolders;
@@ -40,9 +45,6 @@ final class Round {
   private static final int MAXIMUM_UNCHECKED_ENTRY_COUNT = 8192;
 
   private static final int MAXIMUM_UNCHECKED_OBJECT_COUNT = 256;
-
-  /** A holder usually commits long before its reservation ends. */
-  private static final long MAXIMUM_RETRY_AFTER_MS = 200;
 
   private static final long MAXIMUM_CLOCK_CORRECTION_MS = 60_000;
 
@@ -109,9 +111,12 @@ final class Round {
     }
     if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
       earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
+      if (earlyDecision instanceof Decision.Response refused && pending.request.hasHold()) {
+        return answerHoldRequest(pending.request, commit, refused.response().getRefusal());
+      }
     }
     if (earlyDecision == null) {
-      earlyDecision = checkReservations(commit);
+      earlyDecision = checkReservations(pending, commit);
     }
     return earlyDecision != null ? earlyDecision : acceptRequest(pending.request, commit);
   }
@@ -186,14 +191,61 @@ final class Round {
     return null;
   }
 
-  private @Nullable Decision checkReservations(LoadedCommit commit) {
+  private @Nullable Decision checkReservations(PendingCommit pending, LoadedCommit commit) {
     Duration delay = reservations.findDelay(commit);
-    return delay.isZero()
-        ? null
-        : new Decision.Response(
-            CommitResponse.newBuilder()
-                .setRetryAfterMs(Math.min(delay.toMillis() + 1, MAXIMUM_RETRY_AFTER_MS))
-                .build());
+    if (delay.isZero()) {
+      return null;
+    }
+    return pending.wait == PendingCommit.Wait.ENDED
+        ? new Decision.Response(CommitResponse.newBuilder().setRetryAfterMs(0).build())
+        : new Decision.Delayed(delay);
+  }
+
+  private Decision answerHoldRequest(CommitRequest request, LoadedCommit commit, Refusal refusal) {
+    HoldResponse.Outcome outcome = tryHold(request, commit);
+    Duration remaining = reservations.findRemainingTime(commit.getTransactionLeaseId());
+    return Decision.refuseCommit(
+        refusal.toBuilder()
+            .setHold(
+                HoldResponse.newBuilder().setOutcome(outcome).setDurationMs(remaining.toMillis()))
+            .build());
+  }
+
+  private HoldResponse.Outcome tryHold(CommitRequest request, LoadedCommit commit) {
+    long leaseId = commit.getTransactionLeaseId();
+    // A request is decided again after a lost race, and a copy of it may arrive.
+    if (!reservations.findRemainingTime(leaseId).isZero()) {
+      return HoldResponse.Outcome.GRANTED;
+    }
+    if (leaseId == 0 || !reservations.canGrantHold(commit)) {
+      return HoldResponse.Outcome.TABLE_BUSY;
+    }
+    if (!request.getHold().getIsUnconditional()
+        && !new UnexaminedChanges(commit.readSet(), request.getReadVersion())
+            .fitHold(state, entries, log)) {
+      return HoldResponse.Outcome.TOO_MANY_CHANGES;
+    }
+    startHold(request.getHold(), leaseId, commit.readSet().getPredicate());
+    return HoldResponse.Outcome.GRANTED;
+  }
+
+  private void startHold(HoldRequest hold, long leaseId, BoundPredicate predicate) {
+    if (reservations.mustLogHold(hold)) {
+      Reservation.Builder reservation =
+          Reservation.newBuilder()
+              .setPredicate(predicate.toProto())
+              .setDurationMs(hold.getDurationMs())
+              .setIsHold(transition.getHeader().hasFormat());
+      addRecord(
+          LogRecord.newBuilder()
+              .setRenewLease(
+                  RenewLease.newBuilder().setLeaseId(leaseId).setReservation(reservation))
+              .build());
+    } else {
+      reservations.startHold(
+          state.getSequence() + 1, leaseId, predicate, Duration.ofMillis(hold.getDurationMs()));
+    }
+    reservations.updateReservations(transition.getLeases());
   }
 
   /** Answers with the record that has the request's batch key, as a retry would be answered. */
@@ -223,7 +275,11 @@ final class Round {
   private Decision acceptRecord(LogRecord requested, RowIdAssignment rowIds) {
     if (!requested.hasEntry()) {
       addRecord(requested);
-      if (requested.getRenewLease().hasReservation()) {
+      RenewLease renewal = requested.getRenewLease();
+      if (renewal.hasReservation()) {
+        reservations.endHold(renewal.getLeaseId());
+      }
+      if (renewal.hasReservation() || renewal.hasRewriteReservation()) {
         reservations.updateReservations(transition.getLeases());
       }
       return new Decision.AcceptedControlRecord(/* leaseId= */ 0);
@@ -236,6 +292,9 @@ final class Round {
     Entry entry = numbered.build();
     addRecord(LogRecord.newBuilder().setEntry(entry).build());
     entries.add(entry);
+    if (entry.getData().getTransactionLeaseId() != 0) {
+      reservations.updateReservations(transition.getLeases());
+    }
     acceptedBatches.put(entry.getBatch().toByteString(), TableVersion.createBatchRecord(entry));
     return Decision.acceptCommit(entry.getVersion());
   }

@@ -81,6 +81,11 @@ final class SnapshotReader {
     };
   }
 
+  /** Describes the newest state in memory. */
+  CompletableFuture<ReadResponse> describeKnownHead() {
+    return readHead(ReadRequest.getDefaultInstance(), Optional.empty());
+  }
+
   /** Returns a recent state that has {@code version}, or else the confirmed head. */
   CompletableFuture<TableState> reachVersion(long version, Duration maxStaleness) {
     TableState state = follower.findState();

@@ -19,6 +19,7 @@ import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ConflictResponse;
+import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
@@ -116,13 +117,12 @@ public final class TableEngine implements TableService {
     AtomicLong queue =
         LeaseRenewals.isPlainRenewal(request) ? queuedRenewalByteCount : queuedByteCount;
     return serveRequest(queue, estimateByteCount(request), () -> enqueueCommit(request))
-        .thenApply(
+        .thenCompose(
             response ->
                 response.hasRefusal()
-                    ? response.toBuilder()
-                        .setRefusal(describeRefusal(response.getRefusal()))
-                        .build()
-                    : response);
+                    ? addHeldChanges(request, describeRefusal(response.getRefusal()))
+                        .thenApply(refusal -> response.toBuilder().setRefusal(refusal).build())
+                    : CompletableFuture.completedFuture(response));
   }
 
   @Override
@@ -258,6 +258,29 @@ public final class TableEngine implements TableService {
       scheduler.getBackgroundExecutor().execute(state.base().batches()::prefetchIndexes);
     }
     return response;
+  }
+
+  /** Saves a holder the round trips that would advance its read version. */
+  private CompletableFuture<Refusal> addHeldChanges(CommitRequest request, Refusal refusal) {
+    if (refusal.getHold().getOutcome() != HoldResponse.Outcome.GRANTED) {
+      return CompletableFuture.completedFuture(refusal);
+    }
+    return reader
+        .describeKnownHead()
+        .thenCompose(
+            head -> {
+              ChangesRequest range =
+                  ChangesRequest.newBuilder()
+                      .setAfterVersion(request.getReadVersion())
+                      .setThroughVersion(head.getVersion())
+                      .build();
+              HoldResponse.Builder hold = refusal.getHold().toBuilder().setHead(head);
+              return ChangePage.readPage(range, follower.getState(), log)
+                  .thenApply(
+                      changes -> refusal.toBuilder().setHold(hold.setChanges(changes)).build());
+            })
+        // The refusal stands, and the holder can still ask for the changes.
+        .exceptionally(failure -> refusal);
   }
 
   private Refusal describeRefusal(Refusal refusal) {

@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * inline.
  */
 public final class FileSets {
-  private static final int INLINE_SETS_PER_PART = 16;
+
   private static final int LOAD_CONCURRENCY = 32;
 
   private FileSets() {}
@@ -38,22 +38,7 @@ public final class FileSets {
 
   /** Returns an inline set if {@code files} take at most 128 KiB, and otherwise stages them. */
   public static CompletableFuture<FileSet> stageFiles(List<DataFile> files, PartWriter writer) {
-    PartStore store = writer.getStore();
-    int partByteCount = store.getCache().getPartByteCount();
-    return Work.runUrgentTask(
-        store,
-        files.size() > Work.MAX_INLINE_FILE_COUNT,
-        () -> {
-          FileMerger.Input sorted = PartBuilder.sortFiles(files, false);
-          if (sorted.getEncodedByteCount() <= partByteCount / INLINE_SETS_PER_PART) {
-            return CompletableFuture.completedFuture(createInline(FileList.of(files)));
-          }
-          List<FilePart> parts = PartBuilder.mergeInputs(List.of(sorted), partByteCount);
-          CompletableFuture<List<PartReference>> written =
-              PartCodec.writeParts(parts, 0, writer, store.getScheduler().getUrgentExecutor());
-          FileSet.Builder totals = computeTotals(sorted.slices());
-          return written.thenApply(references -> totals.addAllParts(references).build());
-        });
+    return StagedFiles.stageFiles(files, writer).thenApply(StagedFiles::getSet);
   }
 
   /**

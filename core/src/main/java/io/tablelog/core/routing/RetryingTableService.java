@@ -68,9 +68,7 @@ public final class RetryingTableService implements TableService {
                               Comparators.min(
                                   Duration.ofMillis(response.getRetryAfterMs()),
                                   MAX_RESERVATION_POLL);
-                          return scheduler
-                              .completeAfter(delay.plus(scheduler.drawJitter(INITIAL_BACKOFF)))
-                              .thenApply(unused -> true);
+                          return scheduler.completeAfter(delay).thenApply(unused -> true);
                         }))
         .thenApply(unused -> last.get());
   }

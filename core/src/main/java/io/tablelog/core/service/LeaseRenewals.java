@@ -15,6 +15,7 @@ public final class LeaseRenewals {
     RenewLease renewal = request.getRecord().getRenewLease();
     return request.getRecord().hasRenewLease()
         && !renewal.hasDeclaredPredicate()
-        && !renewal.hasReservation();
+        && !renewal.hasReservation()
+        && !renewal.hasRewriteReservation();
   }
 }

@@ -14,6 +14,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.RenewLease;
+import io.tablelog.core.format.Reservation;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableHeaderOrBuilder;
@@ -213,14 +214,20 @@ public final class StateTransition {
       lease.setDeclaredPredicate(renewal.getDeclaredPredicate());
     }
     if (renewal.getReservation().getDurationMs() > 0) {
-      lease.setReservation(
-          renewal.getReservation().toBuilder()
-              .setSequence(sequence)
-              .setStartTimestampMs(timestampMs));
+      lease.setReservation(startReservation(renewal.getReservation()));
     } else if (renewal.hasReservation()) {
       lease.clearReservation();
     }
+    if (renewal.getRewriteReservation().getDurationMs() > 0) {
+      lease.setRewriteReservation(startReservation(renewal.getRewriteReservation()));
+    } else if (renewal.hasRewriteReservation()) {
+      lease.clearRewriteReservation();
+    }
     putLease(lease);
+  }
+
+  private Reservation startReservation(Reservation requested) {
+    return requested.toBuilder().setSequence(sequence).setStartTimestampMs(timestampMs).build();
   }
 
   private Lease.Builder renewLease(Lease lease) {
@@ -235,7 +242,12 @@ public final class StateTransition {
     Lease lease = requireLease(leaseId);
     leases.remove(leaseId);
     leaseDigest = leaseDigest.subtractDigest(StateDigest.hashMessage(lease));
-    closedLeases.add(lease.toBuilder().clearDeclaredPredicate().clearReservation().build());
+    closedLeases.add(
+        lease.toBuilder()
+            .clearDeclaredPredicate()
+            .clearReservation()
+            .clearRewriteReservation()
+            .build());
     addToGarbageChain();
   }
 

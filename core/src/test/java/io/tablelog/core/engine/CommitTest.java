@@ -242,7 +242,7 @@ final class CommitTest {
         .getDataBuilder()
         .setTransactionLeaseId(holderLeaseId);
 
-    assertThat(appendBatch("stream", 0, 3).getRetryAfterMs()).isPositive();
+    assertThat(appendBatch("stream", 0, 3).hasRetryAfterMs()).isTrue();
     assertThat(appendBatch("stream", 1, 4).hasAccepted()).isTrue();
     assertThat(table.commitRequest(holder).hasAccepted()).isTrue();
     assertThat(appendBatch("stream", 0, 3).hasAccepted()).isTrue();

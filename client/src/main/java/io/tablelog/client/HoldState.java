@@ -1,0 +1,88 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.HoldResponse;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.Optional;
+
+/** What one transaction knows about its holds, and how it escalates when they fail. Thread-safe. */
+final class HoldState {
+  /** A commit that waits this long still lands within a second. */
+  private static final Duration INITIAL_DURATION = Duration.ofMillis(600);
+
+  private static final int IN_MEMORY_HOLD_COUNT = 2;
+
+  /** After this many denials for too many changes, the rounds are not going to shrink. */
+  private static final int MAX_DENIAL_COUNT = 4;
+
+  private final Scheduler scheduler;
+  private Duration maxDuration = Duration.ZERO;
+  private Duration nextDuration = INITIAL_DURATION;
+  private int lostCount;
+  private int denialCount;
+  private boolean isGranted;
+  private long endNanos;
+
+  /** The last grant, until the read version advances. */
+  private HoldResponse unreadGrant = HoldResponse.getDefaultInstance();
+
+  HoldState(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  synchronized void setMaxDuration(Duration duration) {
+    checkArgument(
+        !duration.isNegative() && duration.compareTo(TableService.MAX_RESERVATION) <= 0,
+        "maxDuration=%s must be from 0 to %s",
+        duration,
+        TableService.MAX_RESERVATION);
+    maxDuration = duration;
+  }
+
+  synchronized void addHoldRequest(CommitRequest.Builder request) {
+    if (!maxDuration.isZero()) {
+      request
+          .getHoldBuilder()
+          .setDurationMs(Comparators.min(nextDuration, maxDuration).toMillis())
+          .setIsLogged(lostCount >= IN_MEMORY_HOLD_COUNT)
+          .setIsUnconditional(denialCount >= MAX_DENIAL_COUNT);
+    }
+  }
+
+  /** Records a refused commit. If that was sent under a hold, the hold is lost. */
+  synchronized void recordRefusal(HoldResponse response) {
+    if (isGranted && ++lostCount >= IN_MEMORY_HOLD_COUNT) {
+      nextDuration = Comparators.min(nextDuration.multipliedBy(2), TableService.MAX_RESERVATION);
+    }
+    if (response.getOutcome() == HoldResponse.Outcome.TOO_MANY_CHANGES) {
+      denialCount++;
+    }
+    isGranted = response.getOutcome() == HoldResponse.Outcome.GRANTED;
+    endNanos = scheduler.getNanoTime() + Duration.ofMillis(response.getDurationMs()).toNanos();
+    unreadGrant = response;
+  }
+
+  synchronized void recordRelease() {
+    isGranted = false;
+  }
+
+  synchronized boolean isHolding() {
+    return isGranted && endNanos - scheduler.getNanoTime() > 0;
+  }
+
+  synchronized int getLostCount() {
+    return lostCount;
+  }
+
+  /** Returns the current grant once, if it describes the head. */
+  synchronized Optional<HoldResponse> takeGrant() {
+    HoldResponse grant = unreadGrant;
+    unreadGrant = HoldResponse.getDefaultInstance();
+    return isHolding() && grant.hasHead() ? Optional.of(grant) : Optional.empty();
+  }
+}

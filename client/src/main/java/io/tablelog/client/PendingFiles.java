@@ -1,0 +1,97 @@
+package io.tablelog.client;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.index.StagedFiles;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that one commit adds, or removes. It remembers what it has staged, so that a later
+ * attempt sends only the difference, inline. Not thread-safe.
+ */
+final class PendingFiles {
+  private final FilesByPath files = new FilesByPath();
+  private final Supplier<PartWriter> createWriter;
+
+  private @Nullable CompletableFuture<StagedFiles> staged;
+
+  // The difference between the staged and the current files.
+  private final NavigableSet<DataFile> withdrawn = new TreeSet<>();
+  private final NavigableSet<DataFile> unstaged = new TreeSet<>();
+
+  PendingFiles(Supplier<PartWriter> createWriter) {
+    this.createWriter = createWriter;
+  }
+
+  /** Adds those of {@code additions} that are absent, as {@link FilesByPath#addFiles} does. */
+  void addFiles(Collection<DataFile> additions) {
+    if (staged == null) {
+      files.addFiles(additions);
+      return;
+    }
+    for (DataFile file : additions) {
+      boolean isNew = !containsPath(file);
+      files.addFiles(List.of(file));
+      if (isNew && !withdrawn.remove(file)) {
+        unstaged.add(file);
+      }
+    }
+  }
+
+  /** Removes the files that have the paths of {@code removals}. */
+  void removeFiles(Collection<DataFile> removals) {
+    for (DataFile removal : removals) {
+      DataFile file = files.findFile(removal);
+      if (file != null && staged != null && !unstaged.remove(file)) {
+        withdrawn.add(file);
+      }
+      files.removeFiles(List.of(removal));
+    }
+  }
+
+  boolean containsPath(DataFile file) {
+    return files.findFile(file) != null;
+  }
+
+  List<DataFile> listFiles() {
+    return files.listFiles();
+  }
+
+  /**
+   * Returns the set of the current files.
+   *
+   * @param maxAmendedByteCount all files are staged again if the difference is larger than this
+   * @param describeFiles gives files the form in which they are logged
+   */
+  CompletableFuture<FileSet> createSet(
+      long maxAmendedByteCount,
+      Function<List<DataFile>, CompletableFuture<List<DataFile>>> describeFiles) {
+    if (staged == null
+        || staged.isCompletedExceptionally()
+        || estimateAmendedByteCount() > maxAmendedByteCount) {
+      withdrawn.clear();
+      unstaged.clear();
+      staged =
+          Futures.callOperation(() -> describeFiles.apply(listFiles()))
+              .thenCompose(described -> StagedFiles.stageFiles(described, createWriter.get()));
+    }
+    NavigableSet<DataFile> withdrawnNow = new TreeSet<>(withdrawn);
+    return staged.thenCombine(
+        describeFiles.apply(List.copyOf(unstaged)),
+        (base, added) -> base.amendSet(withdrawnNow, added));
+  }
+
+  private long estimateAmendedByteCount() {
+    return FileList.of(unstaged).getEncodedByteCount() + (long) Integer.BYTES * withdrawn.size();
+  }
+}

@@ -1,0 +1,75 @@
+package io.tablelog.core.commit;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.state.TableState;
+import java.util.List;
+
+/**
+ * Decides whether a transaction can examine the entries after its read version within a short hold.
+ * Does no I/O.
+ */
+final class UnexaminedChanges {
+  private static final int MAX_FILE_COUNT = 64;
+  private static final long MAX_BYTE_COUNT = 256 << 20;
+  private static final int MAX_OBJECT_COUNT = 256;
+
+  private final ReadSet readSet;
+  private final long readVersion;
+  private long fileCount;
+  private long byteCount;
+
+  UnexaminedChanges(ReadSet readSet, long readVersion) {
+    this.readSet = readSet;
+    this.readVersion = readVersion;
+  }
+
+  /**
+   * Judges the log up to {@code state}, and the {@code nextEntries} that are about to follow it.
+   */
+  boolean fitHold(TableState state, List<Entry> nextEntries, LogReader log) {
+    boolean fits = addEntries(nextEntries);
+    long version = state.getVersion();
+    for (int age = 0; fits && version > readVersion; age++) {
+      LogFile file = log.findCached(state.getSequence() - age);
+      if (file == null || age == MAX_OBJECT_COUNT) {
+        return false;
+      }
+      List<Entry> entries = file.getEntries();
+      fits = addEntries(entries);
+      version -= entries.size();
+    }
+    return fits;
+  }
+
+  /** Returns whether the changes so far still fit. */
+  private boolean addEntries(List<Entry> entries) {
+    return entries.stream()
+        .filter(entry -> entry.getVersion() > readVersion)
+        .allMatch(this::addEntry);
+  }
+
+  private boolean addEntry(Entry entry) {
+    DataChange change = entry.getData();
+    if (readSet.needsAnyPart(change)) {
+      return false;
+    }
+    ChangedFiles files = ChangedFiles.decodeInline(change);
+    if (readSet.findConflict(entry, files) == null) {
+      return true;
+    }
+    // Another statement's deletions make the transaction read old files again, which may be large.
+    if (change.getRemoved().getFileCount() > 0 && change.getKind() != DataChange.Kind.COMPACTION) {
+      return false;
+    }
+    for (DataFile file : Iterables.filter(files.getAdded(), readSet::mayHaveRead)) {
+      fileCount++;
+      byteCount += file.getByteCount();
+    }
+    return fileCount <= MAX_FILE_COUNT && byteCount <= MAX_BYTE_COUNT;
+  }
+}
