@@ -5,10 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.bench.driver.SystemProviders;
 import io.tablelog.bench.environment.BenchEnvironment;
 import io.tablelog.bench.load.LoadedTable;
 import io.tablelog.bench.report.ReportText;
-import io.tablelog.bench.workload.Workload;
+import io.tablelog.bench.worker.RunDescription;
 import io.tablelog.cli.cluster.ClusterSettings;
 import io.tablelog.cli.cluster.LocalCluster;
 import io.tablelog.cli.framework.BaseCommand;
@@ -87,16 +88,16 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
   @Override
   protected void runCommand() throws IOException, InterruptedException {
     checkArgument(Files.isRegularFile(workloadFile), "The workload %s is not a file", workloadFile);
-    Workload workload = Workload.parseJson(Files.readString(workloadFile));
-    SystemProviders.findProvider(runOptions.systemName).checkSupported(workload);
+    RunDescription run = runOptions.describeRun(Files.readString(workloadFile));
+    SystemProviders.findProvider(runOptions.systemName).checkSupported(run.parseWorkload());
     for (Path outputFile :
         Stream.of(reportFile, runOptions.timeSeriesFile).filter(Objects::nonNull).toList()) {
       MoreFiles.createParentDirectories(outputFile);
     }
     ObjectNode report =
         givenClusterDirectory != null || getOptions().findWarehouse().isPresent()
-            ? runOnGivenNodes(workload)
-            : runOnNewCluster(workload);
+            ? runOnGivenNodes(run)
+            : runOnNewCluster(run);
     if (reportFile != null) {
       Files.writeString(reportFile, report.toPrettyString() + "\n");
     }
@@ -110,7 +111,7 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
     }
   }
 
-  private ObjectNode runOnGivenNodes(Workload workload) throws IOException, InterruptedException {
+  private ObjectNode runOnGivenNodes(RunDescription run) throws IOException, InterruptedException {
     checkArgument(
         preloadDirectory == null && keptDirectory == null,
         "--preload and --directory apply only to a new cluster, but a cluster or a warehouse is given");
@@ -123,15 +124,15 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
                 getOptions().getServers())) {
       String tablePrefix = "bench_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
       return new BenchRun(
-              workload,
+              run,
               runOptions,
               environment,
-              TablePreloads.preloadTables(workload, tablePrefix, environment, runOptions))
+              TablePreloads.preloadTables(run, tablePrefix, environment))
           .runWorkload();
     }
   }
 
-  private ObjectNode runOnNewCluster(Workload workload) throws IOException, InterruptedException {
+  private ObjectNode runOnNewCluster(RunDescription run) throws IOException, InterruptedException {
     checkArgument(
         keptDirectory == null || !Files.exists(keptDirectory),
         "--directory=%s exists already",
@@ -142,15 +143,14 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
       List<LoadedTable> restoredTables =
           preloadDirectory == null
               ? null
-              : new SavedPreload(preloadDirectory, workload, runOptions, storageNodeCount)
-                  .restorePreload(directory);
+              : new SavedPreload(preloadDirectory, run, storageNodeCount).restorePreload(directory);
       boolean usesServers = SystemProviders.findProvider(runOptions.systemName).usesTableServers();
       // The load generator runs cleanup, on the workload's schedule.
       ClusterSettings settings =
           new ClusterSettings(
               storageNodeCount,
               usesServers ? serverCount : 0,
-              workload.storageProfile(),
+              run.parseWorkload().storageProfile(),
               serverJvmOptions,
               List.of("--no-cleanup"));
       try (LocalCluster cluster = LocalCluster.startCluster(directory, settings);
@@ -158,8 +158,8 @@ public final class BenchCommand extends BaseCommand implements CommandPlugin {
         List<LoadedTable> tables =
             restoredTables != null
                 ? restoredTables
-                : TablePreloads.preloadTables(workload, "bench", environment, runOptions);
-        return new BenchRun(workload, runOptions, environment, tables).runWorkload();
+                : TablePreloads.preloadTables(run, "bench", environment);
+        return new BenchRun(run, runOptions, environment, tables).runWorkload();
       }
     } finally {
       if (keptDirectory == null) {

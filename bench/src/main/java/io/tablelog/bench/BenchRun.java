@@ -8,13 +8,18 @@ import io.tablelog.bench.environment.BenchEnvironment;
 import io.tablelog.bench.history.FileQuery;
 import io.tablelog.bench.history.ReadCall;
 import io.tablelog.bench.history.TableHistory;
+import io.tablelog.bench.load.ClientShare;
+import io.tablelog.bench.load.Clients;
 import io.tablelog.bench.load.LoadGenerator;
 import io.tablelog.bench.load.LoadedTable;
 import io.tablelog.bench.load.Measurements;
 import io.tablelog.bench.load.RunClock;
+import io.tablelog.bench.load.SimulatedClients;
 import io.tablelog.bench.report.HistoryReport;
 import io.tablelog.bench.report.LatencyReport;
 import io.tablelog.bench.report.Summary;
+import io.tablelog.bench.worker.RunDescription;
+import io.tablelog.bench.worker.WorkerPool;
 import io.tablelog.bench.workload.Seconds;
 import io.tablelog.bench.workload.Workload;
 import io.tablelog.cli.framework.Json;
@@ -28,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -39,6 +45,7 @@ import org.slf4j.LoggerFactory;
 final class BenchRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(BenchRun.class);
 
+  private final RunDescription run;
   private final Workload workload;
   private final RunOptions options;
   private final BenchEnvironment environment;
@@ -49,32 +56,25 @@ final class BenchRun {
   private final AtomicLong liveFileCount = new AtomicLong();
 
   BenchRun(
-      Workload workload,
+      RunDescription run,
       RunOptions options,
       BenchEnvironment environment,
       List<LoadedTable> tables) {
-    this.workload = workload;
+    this.run = run;
+    this.workload = run.parseWorkload();
     this.options = options;
     this.environment = environment;
     this.tables = tables;
   }
 
   ObjectNode runWorkload() throws IOException, InterruptedException {
-    try (SystemUnderTest system = options.openSystem(environment, workload)) {
+    try (SystemUnderTest system = run.openSystem(environment);
+        WorkerPool workers = new WorkerPool(run, environment)) {
       environment.setProfile("none");
       tables.parallelStream().forEach(table -> system.warmTable(table.name()));
       environment.setProfile(workload.storageProfile());
-      LOGGER.info("Running the load for {} s", workload.durationS());
-      environment.getMonitor().startMonitoring();
-      ReadCall.Consistency consistency =
-          options.maxStaleness.isZero()
-              ? ReadCall.Consistency.LINEARIZABLE
-              : ReadCall.Consistency.MONOTONIC;
-      Measurements measurements =
-          new LoadGenerator(workload, system, environment, clock, consistency).runLoad(tables);
-      environment.getMonitor().stopMonitoring();
-      tables.forEach(table -> table.history().recordClientsStopped(clock.getNanos()));
-      system.stopClients();
+      Measurements measurements = runLoad(system, workers);
+
       LatencyReport latencies = new LatencyReport(workload, measurements.getSamples());
       Map<String, Object> latencyFields = latencies.createFields();
       LOGGER.info("append: {}; plan: {}", latencyFields.get("append"), latencyFields.get("plan"));
@@ -110,6 +110,37 @@ final class BenchRun {
       addResourceFields(report, measurements);
       return Json.MAPPER.valueToTree(report);
     }
+  }
+
+  private Measurements runLoad(SystemUnderTest system, WorkerPool workers)
+      throws IOException, InterruptedException {
+    if (options.listenAddress != null) {
+      workers.acceptWorkers(options.listenAddress, options.workerCount);
+    } else if (options.workerCount > 0) {
+      workers.startWorkers(options.workerCount);
+    }
+    if (options.faultProgram != null) {
+      environment.setFaultProgram(options.faultProgram);
+    }
+    Measurements measurements = new Measurements();
+    Clients clients =
+        workers.isEmpty()
+            ? new SimulatedClients(
+                workload,
+                ClientShare.ALL,
+                system,
+                environment,
+                clock,
+                run.getDashboardConsistency(),
+                measurements)
+            : workers.createClients(clock, measurements);
+    clients.connectClients(tables);
+    LoadGenerator generator = new LoadGenerator(workload, system, environment, clock, measurements);
+    generator.startClock(Optional.ofNullable(options.startTime));
+    environment.getMonitor().startMonitoring();
+    generator.runLoad(tables, clients);
+    environment.getMonitor().stopMonitoring();
+    return measurements;
   }
 
   private void checkHistories(SystemUnderTest system) throws IOException {
@@ -189,6 +220,7 @@ final class BenchRun {
         "generator_lag",
         Summary.summarizeLatencies(
             Arrays.stream(measurements.getTimerLagNanos()), workload.durationS()));
+    report.put("clock_error_ms", measurements.getMaxClockErrorNanos() / 1e6);
     report.putPOJO("errors", measurements.getErrorCounts());
     report.putPOJO("skipped_faults", environment.getSkippedFaults());
   }

@@ -7,6 +7,7 @@ import io.tablelog.bench.driver.PendingWrite;
 import io.tablelog.bench.driver.ScanAnswer;
 import io.tablelog.bench.driver.SyntheticFile;
 import io.tablelog.bench.driver.SystemProvider;
+import io.tablelog.bench.driver.SystemProviders;
 import io.tablelog.bench.driver.SystemSettings;
 import io.tablelog.bench.driver.SystemUnderTest;
 import io.tablelog.bench.driver.TableClient;

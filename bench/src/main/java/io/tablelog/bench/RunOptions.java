@@ -1,16 +1,16 @@
 package io.tablelog.bench;
 
-import io.tablelog.bench.driver.SystemSettings;
-import io.tablelog.bench.driver.SystemUnderTest;
-import io.tablelog.bench.environment.BenchEnvironment;
-import io.tablelog.bench.workload.Workload;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import io.tablelog.bench.worker.RunDescription;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that choose the system under test and how its clients read. */
+/** The options that choose the system under test, and where, when and how its clients run. */
 final class RunOptions {
   @Option(
       names = "--system",
@@ -39,15 +39,35 @@ final class RunOptions {
       description = "Write latency over time as CSV.")
   @Nullable Path timeSeriesFile;
 
-  SystemUnderTest openSystem(BenchEnvironment environment, Workload workload) {
-    return SystemProviders.findProvider(systemName)
-        .openSystem(
-            new SystemSettings(
-                environment.getStore(),
-                environment.getCleanupStore(),
-                environment.getServers(),
-                workload.cleanup(),
-                maxStaleness,
-                Optional.ofNullable(readServerCount)));
+  @Option(
+      names = "--workers",
+      paramLabel = "COUNT",
+      description = "Divide the clients among this many processes (default: 0, all in this one).")
+  int workerCount;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Wait here for 'bench-worker' processes instead of starting them.")
+  @Nullable HostAndPort listenAddress;
+
+  @Option(
+      names = "--fault-command",
+      paramLabel = "PROGRAM",
+      description = "Apply node faults by running 'PROGRAM begin|end TARGET ACTION COUNT'.")
+  @Nullable String faultProgram;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description =
+          "When the workload's time 0 is, such as 2030-01-31T12:00:00Z (default: as soon as possible).")
+  @Nullable Instant startTime;
+
+  RunDescription describeRun(String workloadJson) {
+    checkArgument(workerCount >= 0, "--workers=%s must not be negative", workerCount);
+    checkArgument(listenAddress == null || workerCount > 0, "--listen requires --workers");
+    return new RunDescription(workloadJson, systemName, maxStaleness.toMillis(), readServerCount);
   }
 }

@@ -7,6 +7,8 @@ import com.google.common.io.MoreFiles;
 import io.tablelog.bench.environment.BenchEnvironment;
 import io.tablelog.bench.history.Preload;
 import io.tablelog.bench.load.LoadedTable;
+import io.tablelog.bench.load.TablePlan;
+import io.tablelog.bench.worker.RunDescription;
 import io.tablelog.bench.workload.Workload;
 import io.tablelog.cli.cluster.ClusterSettings;
 import io.tablelog.cli.cluster.LocalCluster;
@@ -30,13 +32,13 @@ final class SavedPreload {
 
   private final Path directory;
   private final Workload workload;
-  private final RunOptions options;
+  private final RunDescription run;
   private final int storageNodeCount;
 
-  SavedPreload(Path directory, Workload workload, RunOptions options, int storageNodeCount) {
+  SavedPreload(Path directory, RunDescription run, int storageNodeCount) {
     this.directory = directory;
-    this.workload = workload;
-    this.options = options;
+    this.workload = run.parseWorkload();
+    this.run = run;
     this.storageNodeCount = storageNodeCount;
   }
 
@@ -59,7 +61,7 @@ final class SavedPreload {
     try (DataInputStream input =
         new DataInputStream(
             new BufferedInputStream(Files.newInputStream(getModelFile()), 1 << 20))) {
-      for (TablePreloads.TablePlan plan : TablePreloads.planTables(workload, TABLE_PREFIX)) {
+      for (TablePlan plan : TablePlan.planTables(workload, TABLE_PREFIX)) {
         tables.add(plan.withPreload(Preload.readFrom(input)));
       }
     }
@@ -78,8 +80,7 @@ final class SavedPreload {
         DataOutputStream output =
             new DataOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(getModelFile()), 1 << 20))) {
-      for (LoadedTable table :
-          TablePreloads.preloadTables(workload, TABLE_PREFIX, environment, options)) {
+      for (LoadedTable table : TablePreloads.preloadTables(run, TABLE_PREFIX, environment)) {
         table.history().getPreload().writeTo(output);
       }
     }
@@ -112,7 +113,7 @@ final class SavedPreload {
 
   private String describePreload() {
     return "system=%s storage_nodes=%d seed=%d\n"
-            .formatted(options.systemName, storageNodeCount, workload.seed())
+            .formatted(run.systemName(), storageNodeCount, workload.seed())
         + workload.tables().stream()
             .map(
                 group ->

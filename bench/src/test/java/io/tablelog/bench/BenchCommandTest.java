@@ -55,6 +55,44 @@ class BenchCommandTest {
         .containsOnly("SERVICE_NODE");
   }
 
+  @Test
+  void workersRunEachClientOnceAndFaultCommandIsCalled() throws Exception {
+    Path workload =
+        Files.writeString(
+            directory.resolve("workload.json"),
+            """
+            {"seed": 1, "duration_s": 4, "storage_profile": "none",
+             "tables": [{"count": 2, "file_count": 200, "partition_count": 20,
+               "writers": [{"count": 3, "interval_s": 1, "files_per_batch": 2, "partition_range": [0, 4]}],
+               "merges": [{"count": 1, "duration_s": 1, "removed_file_count": 5, "added_file_count": 5,
+                           "read_set": "partitions", "partition_range": [10, 20]}],
+               "dashboards": [{"count": 5, "interval_s": 1, "predicate_mix": {"partition": 1}}]}],
+             "cleanup": {"interval_s": 5, "retention_s": 60, "lease_timeout_s": 60},
+             "faults": [{"start_s": 0, "duration_s": 1, "target": "service_node", "action": "misconfigure"}]}
+            """);
+    Path faultProgram =
+        Files.writeString(directory.resolve("fault"), "#!/bin/sh\necho \"$@\" >>\"$0.log\"\n");
+    assertThat(faultProgram.toFile().setExecutable(true)).isTrue();
+
+    JsonNode report =
+        runBench(
+            workload,
+            "--workers=2",
+            "--storage-nodes=1",
+            "--table-servers=1",
+            "--no-cold-start",
+            "--fault-command=" + faultProgram);
+
+    // Calls that were not merged would show as unexpected log entries.
+    assertThat(report.get("violation_count").asLong()).isZero();
+    assertThat(report.get("commit_count").asLong()).isPositive();
+    assertThat(report.at("/faults/0/append/count").asLong()).isEqualTo(2 * 3 * 4);
+    assertThat(report.at("/faults/0/plan/count").asLong()).isEqualTo(2 * 5 * 4);
+    assertThat(report.get("clock_error_ms").asDouble()).isPositive();
+    assertThat(Files.readAllLines(directory.resolve("fault.log")))
+        .containsExactly("begin service_node misconfigure 1", "end service_node misconfigure 1");
+  }
+
   private JsonNode runBench(Path workload, String... options)
       throws IOException, InterruptedException {
     Path report = directory.resolve("report.json");

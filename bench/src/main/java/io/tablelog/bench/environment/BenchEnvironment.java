@@ -89,6 +89,11 @@ public final class BenchEnvironment implements Infrastructure, AutoCloseable {
     return monitor;
   }
 
+  /** Applies node faults by running {@code program}, instead of by signals. */
+  public void setFaultProgram(String program) {
+    faultInjector.setFaultCommand(new FaultCommand(program));
+  }
+
   /** Returns the faults that had no target. */
   public List<Fault> getSkippedFaults() {
     return faultInjector.getSkippedFaults();

@@ -22,7 +22,9 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies node faults with signals, and storage faults through the simulator. */
+/**
+ * Applies node faults with signals or the user's command, and storage faults through the simulator.
+ */
 final class FaultInjector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
   private static final double LOST_RESPONSE_RATIO = 0.2;
@@ -34,6 +36,7 @@ final class FaultInjector {
   private final Set<String> faultedNodes = new HashSet<>();
   private final List<Fault> activeStorageFaults = new ArrayList<>();
   private volatile LatencyProfile profile = LatencyProfile.NONE;
+  private volatile Optional<FaultCommand> faultCommand = Optional.empty();
 
   FaultInjector(
       Optional<LocalCluster> cluster, Optional<SimulatorAdmin> admin, NodeMonitor monitor) {
@@ -46,6 +49,10 @@ final class FaultInjector {
     return List.copyOf(skippedFaults);
   }
 
+  void setFaultCommand(FaultCommand command) {
+    faultCommand = Optional.of(command);
+  }
+
   /** Sets the profile that a restarted storage node gets. */
   void setProfile(LatencyProfile profile) {
     this.profile = profile;
@@ -55,8 +62,16 @@ final class FaultInjector {
   void applyFault(Fault fault) throws IOException, InterruptedException {
     if (fault.action() == Fault.Action.OUTAGE || fault.action() == Fault.Action.DROP_RESPONSES) {
       applyStorageFault(fault);
-      return;
+    } else if (faultCommand.isPresent()) {
+      faultCommand.get().applyFault(fault);
+    } else if (fault.action() == Fault.Action.MISCONFIGURE) {
+      skipFault(fault);
+    } else {
+      signalNodes(fault);
     }
+  }
+
+  private void signalNodes(Fault fault) throws IOException, InterruptedException {
     List<String> nodes = selectNodes(fault);
     if (nodes.isEmpty()) {
       skipFault(fault);

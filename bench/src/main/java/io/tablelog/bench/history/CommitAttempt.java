@@ -1,6 +1,7 @@
 package io.tablelog.bench.history;
 
 import io.tablelog.bench.workload.ReadSet;
+import java.beans.ConstructorProperties;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class CommitAttempt {
   /** The time by which the attempt has released its lease, or the lease should have expired. */
   public long leaseEndedNanos = NEVER;
 
+  @ConstructorProperties({"batch", "readSet"})
   public CommitAttempt(BatchName batch, ReadSet readSet) {
     this.batch = batch;
     this.readSet = readSet;
@@ -37,6 +39,19 @@ public final class CommitAttempt {
   /** Records that the lease may stop protecting this attempt from {@code nanos} on. */
   public void endProtection(long nanos) {
     leaseValidUntilNanos = Math.min(leaseValidUntilNanos, nanos);
+  }
+
+  /** Moves each time by {@code errorNanos}, in the direction in which it remains true. */
+  void widenTimes(long errorNanos) {
+    scan = scan == null ? null : scan.widenTimes(errorNanos);
+    sentNanos = shiftTime(sentNanos, -errorNanos);
+    answeredNanos = shiftTime(answeredNanos, errorNanos);
+    leaseValidUntilNanos = shiftTime(leaseValidUntilNanos, -errorNanos);
+    leaseEndedNanos = shiftTime(leaseEndedNanos, errorNanos);
+  }
+
+  private static long shiftTime(long nanos, long offsetNanos) {
+    return nanos == NEVER ? NEVER : nanos + offsetNanos;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tablelog.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.Arrays;
 
 /** A growable list of files, stored as 20 bytes each. Not thread-safe. */
@@ -8,6 +9,11 @@ public final class FileArray {
   private int[] partitions;
   private double[] keyMinimums;
   private int size;
+
+  @JsonCreator
+  private FileArray() {
+    this(0);
+  }
 
   public FileArray(int capacity) {
     pathHashes = new long[capacity];

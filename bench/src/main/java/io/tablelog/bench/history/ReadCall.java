@@ -25,4 +25,16 @@ public record ReadCall(
     /** The version that the client named. */
     TIME_TRAVEL
   }
+
+  /** Returns this call as sent {@code errorNanos} earlier, and answered as much later. */
+  ReadCall widenTimes(long errorNanos) {
+    return new ReadCall(
+        clientId,
+        consistency,
+        query,
+        sentNanos - errorNanos,
+        answeredNanos + errorNanos,
+        version,
+        files);
+  }
 }

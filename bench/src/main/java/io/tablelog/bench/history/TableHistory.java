@@ -25,6 +25,19 @@ public final class TableHistory {
     reads.add(read);
   }
 
+  /**
+   * Adds the calls of a process whose clock was off by at most {@code clockErrorNanos}. Each call
+   * is widened by that much, so that calls which may have overlapped count as concurrent.
+   */
+  public void mergeCalls(
+      Collection<CommitAttempt> otherAttempts,
+      Collection<ReadCall> otherReads,
+      long clockErrorNanos) {
+    otherAttempts.forEach(attempt -> attempt.widenTimes(clockErrorNanos));
+    attempts.addAll(otherAttempts);
+    otherReads.forEach(read -> reads.add(read.widenTimes(clockErrorNanos)));
+  }
+
   /** Records the deletion of a table-relative path, unless it has been recorded before. */
   public synchronized void recordDeletion(String path, long nanos) {
     deletionNanosByPathHash.putIfAbsent(FileDigest.hashPath(path), nanos);

@@ -1,6 +1,7 @@
 package io.tablelog.bench.load;
 
 import io.tablelog.bench.history.CommitAttempt;
+import java.beans.ConstructorProperties;
 
 /** The timing of one logical call, including its retries. */
 public final class CallSample {
@@ -31,6 +32,7 @@ public final class CallSample {
   /** Whether the final answer was a conflict. */
   public volatile boolean refused;
 
+  @ConstructorProperties({"groupIndex", "kind", "dueNanos"})
   public CallSample(int groupIndex, Kind kind, long dueNanos) {
     this.groupIndex = groupIndex;
     this.kind = kind;

@@ -215,7 +215,7 @@ final class CommittingClient {
               startNextBatch();
             });
       }
-      case OUTAGE, DROP_RESPONSES ->
+      case MISCONFIGURE, OUTAGE, DROP_RESPONSES ->
           throw new IllegalArgumentException("Not a client fault: " + fault);
     }
   }

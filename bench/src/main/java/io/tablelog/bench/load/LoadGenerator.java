@@ -1,14 +1,18 @@
 package io.tablelog.bench.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.bench.driver.SystemUnderTest;
-import io.tablelog.bench.history.ReadCall;
 import io.tablelog.bench.workload.Fault;
 import io.tablelog.bench.workload.Seconds;
 import io.tablelog.bench.workload.Workload;
 import io.tablelog.storage.ObjectStore;
-import java.util.ArrayList;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,11 +34,11 @@ public final class LoadGenerator {
   private final SystemUnderTest system;
   private final Infrastructure infrastructure;
   private final RunClock clock;
-  private final Measurements measurements = new Measurements();
+  private final Measurements measurements;
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("bench-worker-%d").build());
-  private final SimulatedClients clients;
+
   private final EventLoop controlLoop;
   private volatile boolean isStopped;
 
@@ -43,36 +47,51 @@ public final class LoadGenerator {
       SystemUnderTest system,
       Infrastructure infrastructure,
       RunClock clock,
-      ReadCall.Consistency dashboardConsistency) {
+      Measurements measurements) {
     this.workload = workload;
     this.system = system;
     this.infrastructure = infrastructure;
     this.clock = clock;
-    clients =
-        new SimulatedClients(
-            workload, system, infrastructure, clock, dashboardConsistency, measurements, workers);
+    this.measurements = measurements;
     controlLoop = new EventLoop(clock, measurements);
   }
 
-  /** Runs the workload once, and returns when no call is pending or the grace period has passed. */
-  public Measurements runLoad(List<LoadedTable> tables) throws InterruptedException {
+  /**
+   * Sets the clock's origin to {@code startTime}, and returns shortly before the first call is due.
+   */
+  public void startClock(Optional<Instant> startTime) throws InterruptedException {
+    Instant now = Instant.now();
+    Instant earliestTime = now.plus(Seconds.toDuration(START_DELAY_S));
+    Instant originTime = startTime.orElse(earliestTime);
+    checkArgument(
+        !originTime.isBefore(earliestTime),
+        "--start-at=%s is too early: the run could start at %s",
+        originTime,
+        earliestTime);
+    clock.startAfter(Duration.between(now, originTime).toNanos());
+    LOGGER.info(
+        "The clients are connected; the load runs for {} s from {}",
+        workload.durationS(),
+        originTime);
+    clock.sleepUntil(-Seconds.toNanos(START_DELAY_S));
+  }
+
+  /** Runs the workload once, and returns when {@code clients} have stopped. */
+  public void runLoad(List<LoadedTable> tables, Clients clients)
+      throws IOException, InterruptedException {
     try {
-      Runnable starter = clients.connectClients(tables);
-      clock.startAfter(Seconds.toNanos(START_DELAY_S));
-      LOGGER.info("The clients are connected; the clock starts in {} s", START_DELAY_S);
-      starter.run();
       for (int index = 0; index < tables.size(); index++) {
         scheduleCleanup(tables.get(index), (double) index / tables.size());
       }
       scheduleStorageProbes();
-      workload
-          .faults()
-          .forEach(
-              fault ->
-                  controlLoop.scheduleAt(
-                      Seconds.toNanos(fault.startS()), () -> injectFault(fault)));
-      waitForPendingCalls();
-      return measurements;
+      for (Fault fault : workload.faults()) {
+        if (fault.affectsInfrastructure()) {
+          controlLoop.scheduleAt(
+              Seconds.toNanos(fault.startS()),
+              () -> workers.execute(() -> applyInfrastructureFault(fault)));
+        }
+      }
+      clients.runClients();
     } finally {
       stopThreads();
     }
@@ -128,14 +147,6 @@ public final class LoadGenerator {
             });
   }
 
-  private void injectFault(Fault fault) {
-    if (fault.affectsInfrastructure()) {
-      workers.execute(() -> applyInfrastructureFault(fault));
-    } else {
-      clients.injectFault(fault);
-    }
-  }
-
   private void applyInfrastructureFault(Fault fault) {
     try {
       infrastructure.applyFault(fault);
@@ -146,24 +157,10 @@ public final class LoadGenerator {
     }
   }
 
-  private void waitForPendingCalls() throws InterruptedException {
-    long endNanos = Seconds.toNanos(workload.durationS());
-    clock.sleepUntil(endNanos + Seconds.toNanos(0.2));
-    List<CallSample> pending = new ArrayList<>(measurements.getSamples());
-    while (!pending.isEmpty() && clock.getNanos() < endNanos + Seconds.toNanos(Workload.GRACE_S)) {
-      pending.removeIf(
-          sample ->
-              sample.isFinished()
-                  || sample.groupIndex == CallSample.NO_GROUP
-                  || sample.dueNanos >= endNanos);
-      Thread.sleep(50);
-    }
-  }
-
   private void stopThreads() throws InterruptedException {
     isStopped = true;
     controlLoop.stopLoop();
-    clients.stopClients();
+
     workers.shutdownNow();
     // Fault injection restores the nodes when it is interrupted.
     if (!workers.awaitTermination(30, TimeUnit.SECONDS)) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ public final class Measurements {
   private final Queue<CallSample> samples = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> errorCounts = new ConcurrentSkipListMap<>();
   private final LongArrayList timerLagNanos = new LongArrayList();
+  private final AtomicLong maxClockErrorNanos = new AtomicLong();
 
   CallSample startCall(int groupIndex, CallSample.Kind kind, long dueNanos) {
     CallSample sample = new CallSample(groupIndex, kind, dueNanos);
@@ -34,7 +36,21 @@ public final class Measurements {
     }
   }
 
-  synchronized void recordTimerLags(long[] lagNanos) {
+  /** Adds the calls of a process whose clock was off by at most {@code clockErrorNanos}. */
+  public void mergeCalls(
+      Collection<CallSample> otherSamples,
+      Map<String, Long> otherErrorCounts,
+      long clockErrorNanos) {
+    samples.addAll(otherSamples);
+    otherErrorCounts.forEach((error, count) -> errorCounts.merge(error, count, Long::sum));
+    maxClockErrorNanos.accumulateAndGet(clockErrorNanos, Math::max);
+  }
+
+  public long getMaxClockErrorNanos() {
+    return maxClockErrorNanos.get();
+  }
+
+  public synchronized void recordTimerLags(long[] lagNanos) {
     timerLagNanos.addElements(timerLagNanos.size(), lagNanos);
   }
 

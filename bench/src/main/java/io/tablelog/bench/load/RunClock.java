@@ -14,6 +14,11 @@ public final class RunClock {
     originNanos = System.nanoTime() + delayNanos;
   }
 
+  /** Moves the clock forward by {@code offsetNanos}, to agree with another process's. */
+  public synchronized void addOffset(long offsetNanos) {
+    originNanos -= offsetNanos;
+  }
+
   /** Blocks until the clock reads {@code nanos}. */
   public void sleepUntil(long nanos) throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(nanos - getNanos());

@@ -1,5 +1,8 @@
 package io.tablelog.bench.load;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.bench.driver.SystemUnderTest;
 import io.tablelog.bench.driver.TableClient;
 import io.tablelog.bench.history.ReadCall;
@@ -14,16 +17,19 @@ import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The writers, merges and dashboards of a workload, and the threads that run them. */
-final class SimulatedClients {
+/** The writers, merges and dashboards that this process runs, and their threads. */
+public final class SimulatedClients implements Clients {
   private static final int CONNECT_CONCURRENCY = 128;
 
   /** A writer or merge that a fault can select while {@code isActive}. */
@@ -31,11 +37,15 @@ final class SimulatedClients {
       Fault.Target target, CommittingClient client, BooleanSupplier isActive) {}
 
   private final Workload workload;
+  private final ClientShare share;
   private final SystemUnderTest system;
   private final RunClock clock;
   private final ReadCall.Consistency dashboardConsistency;
   private final Measurements measurements;
-  private final Executor workers;
+  private final ExecutorService workers =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("bench-client-%d").build());
+  private final EventLoop faultLoop;
   private final DigestPool digesters;
   private final List<EventLoop> clientLoops;
   private final List<EventLoop> mergeLoops;
@@ -46,22 +56,30 @@ final class SimulatedClients {
   /** Each connects one client, and gives the action that schedules its calls. */
   private final List<Supplier<CompletableFuture<Runnable>>> clientConnectors = new ArrayList<>();
 
+  private final List<Runnable> starters = new ArrayList<>();
+
+  // Both count the clients of all processes by kind, so that the processes agree on their shares.
+  private final Multiset<String> assignedClients = HashMultiset.create();
+  private final Multiset<String> faultedClients = HashMultiset.create();
+
+  private List<LoadedTable> tables = List.of();
   private volatile boolean isStopped;
 
-  SimulatedClients(
+  public SimulatedClients(
       Workload workload,
+      ClientShare share,
       SystemUnderTest system,
       Infrastructure infrastructure,
       RunClock clock,
       ReadCall.Consistency dashboardConsistency,
-      Measurements measurements,
-      Executor workers) {
+      Measurements measurements) {
     this.workload = workload;
     this.system = system;
     this.clock = clock;
     this.dashboardConsistency = dashboardConsistency;
     this.measurements = measurements;
-    this.workers = workers;
+    this.share = share;
+    faultLoop = new EventLoop(clock, measurements);
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
     digesters = new DigestPool(threadCount);
     // Merges handle long file lists, so they have their own threads and their own bulk calls.
@@ -73,18 +91,52 @@ final class SimulatedClients {
     mergeFileCreator = new DataFileCreator(infrastructure::createEmptyObjects, workers);
   }
 
-  /** Connects all clients, and returns the action that schedules their calls on the clock. */
-  Runnable connectClients(List<LoadedTable> tables) {
+  @Override
+  public void connectClients(List<LoadedTable> tables) {
+    this.tables = tables;
     SplittableRandom random = new SplittableRandom(workload.seed());
     tables.forEach(table -> addClients(table, random));
-    List<Runnable> starters =
-        Futures.mapConcurrently(clientConnectors, CONNECT_CONCURRENCY, Supplier::get).join();
-    return () -> starters.forEach(Runnable::run);
+    starters.addAll(
+        Futures.mapConcurrently(clientConnectors, CONNECT_CONCURRENCY, Supplier::get).join());
   }
 
-  /** Applies {@code fault} to as many active writers or merges as it names. */
-  void injectFault(Fault fault) {
-    int remainingCount = fault.count();
+  @Override
+  public void runClients() throws InterruptedException {
+    try {
+      starters.forEach(Runnable::run);
+      for (Fault fault : workload.faults()) {
+        if (!fault.affectsInfrastructure()) {
+          faultLoop.scheduleAt(Seconds.toNanos(fault.startS()), () -> injectFault(fault));
+        }
+      }
+      waitForPendingCalls();
+    } finally {
+      stopClients();
+    }
+  }
+
+  private void waitForPendingCalls() throws InterruptedException {
+    long endNanos = Seconds.toNanos(workload.durationS());
+    clock.sleepUntil(endNanos + Seconds.toNanos(0.2));
+    List<CallSample> pending = new ArrayList<>(measurements.getSamples());
+    while (!pending.isEmpty() && clock.getNanos() < endNanos + Seconds.toNanos(Workload.GRACE_S)) {
+      pending.removeIf(
+          sample ->
+              sample.isFinished()
+                  || sample.groupIndex == CallSample.NO_GROUP
+                  || sample.dueNanos >= endNanos);
+      Thread.sleep(50);
+    }
+  }
+
+  /** Applies {@code fault} to this process's share of the writers or merges that it names. */
+  private void injectFault(Fault fault) {
+    String kind = fault.target().name().toLowerCase(Locale.ROOT);
+    int firstIndex = faultedClients.add(kind, fault.count());
+    long remainingCount =
+        IntStream.range(firstIndex, firstIndex + fault.count())
+            .filter(index -> share.includesClient(kind, index))
+            .count();
     for (FaultCandidate candidate : faultCandidates) {
       if (remainingCount > 0
           && candidate.target() == fault.target()
@@ -96,8 +148,9 @@ final class SimulatedClients {
   }
 
   /** Discards the pending calls, and completes the digests of the answered plans. */
-  void stopClients() throws InterruptedException {
+  private void stopClients() throws InterruptedException {
     isStopped = true;
+    faultLoop.stopLoop();
     for (EventLoop loop : clientLoops) {
       measurements.recordTimerLags(loop.stopLoop());
     }
@@ -105,6 +158,9 @@ final class SimulatedClients {
       loop.stopLoop();
     }
     digesters.stopPool();
+    workers.shutdownNow();
+    tables.forEach(table -> table.history().recordClientsStopped(clock.getNanos()));
+    system.stopClients();
   }
 
   private void addClients(LoadedTable table, SplittableRandom tableRandom) {
@@ -156,6 +212,9 @@ final class SimulatedClients {
     for (String writerId : writerIds) {
       EventLoop loop = selectLoop(clientLoops);
       SplittableRandom random = groupRandom.split();
+      if (!assignNextClient(group)) {
+        continue;
+      }
       CompletableFuture<TableClient> client = new CompletableFuture<>();
       CommittingClient writer = new CommittingClient(context, loop, job, client);
       faultCandidates.add(new FaultCandidate(Fault.Target.WRITER, writer, isActive));
@@ -183,6 +242,9 @@ final class SimulatedClients {
       MergeJob job = new MergeJob(context, group, index);
       EventLoop loop = selectLoop(mergeLoops);
       SplittableRandom random = groupRandom.split();
+      if (!assignNextClient(group)) {
+        continue;
+      }
       CompletableFuture<TableClient> client = new CompletableFuture<>();
       CommittingClient merge = new CommittingClient(context, loop, job, client);
       faultCandidates.add(new FaultCandidate(Fault.Target.MERGE, merge, merge::isBusy));
@@ -200,6 +262,9 @@ final class SimulatedClients {
     for (String dashboardId : dashboardIds) {
       EventLoop loop = selectLoop(clientLoops);
       SplittableRandom random = groupRandom.split();
+      if (!assignNextClient(group)) {
+        continue;
+      }
       CompletableFuture<TableClient> client = new CompletableFuture<>();
       addConnector(
           context,
@@ -207,6 +272,11 @@ final class SimulatedClients {
           client,
           () -> job.scheduleScans(dashboardId, client.join(), loop, random));
     }
+  }
+
+  /** Returns whether this process runs the next client of {@code group}. */
+  private boolean assignNextClient(ClientGroup group) {
+    return share.includesClient(group.getKind(), assignedClients.add(group.getKind(), 1));
   }
 
   private void addConnector(

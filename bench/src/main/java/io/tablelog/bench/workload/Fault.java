@@ -27,6 +27,8 @@ public record Fault(
     KILL,
     RESTART,
     PAUSE,
+    /** A server stays alive but cannot serve. Only the user's fault command can apply this. */
+    MISCONFIGURE,
     OUTAGE,
     DROP_RESPONSES
   }
@@ -42,6 +44,11 @@ public record Fault(
     checkArgument(
         target == Target.STORAGE || (action != Action.OUTAGE && action != Action.DROP_RESPONSES),
         "action=%s requires target=storage, but target=%s",
+        action,
+        target);
+    checkArgument(
+        target == Target.SERVICE_NODE || action != Action.MISCONFIGURE,
+        "action=%s requires target=service_node, but target=%s",
         action,
         target);
   }

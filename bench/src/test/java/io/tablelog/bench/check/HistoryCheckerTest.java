@@ -184,6 +184,24 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsStaleReadOfWorkerOnlyBeyondItsClockError() {
+    List<ReadCall> reads =
+        List.of(
+            new ReadCall(
+                "reader",
+                LINEARIZABLE,
+                PARTITION_0,
+                Seconds.toNanos(2),
+                Seconds.toNanos(2.1),
+                10,
+                createFiles("0a").computeDigest()));
+    history.mergeCalls(List.of(), reads, Seconds.toNanos(1));
+    assertViolations();
+    history.mergeCalls(List.of(), reads, Seconds.toNanos(0.8));
+    assertViolations(Violation.STALE_READ);
+  }
+
+  @Test
   void detectsVersionExpiredWithinRetention() {
     history.recordRead(
         new ReadCall("reader", TIME_TRAVEL, PARTITION_0, 0, Seconds.toNanos(32), 10, null));

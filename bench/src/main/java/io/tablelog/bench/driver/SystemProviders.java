@@ -1,15 +1,14 @@
-package io.tablelog.bench;
+package io.tablelog.bench.driver;
 
 import com.google.common.collect.Lists;
-import io.tablelog.bench.driver.SystemProvider;
 import java.util.List;
 import java.util.ServiceLoader;
 
 /** Finds the systems under test that are on the class path. */
-final class SystemProviders {
+public final class SystemProviders {
   private SystemProviders() {}
 
-  static SystemProvider findProvider(String name) {
+  public static SystemProvider findProvider(String name) {
     List<SystemProvider> providers = Lists.newArrayList(ServiceLoader.load(SystemProvider.class));
     return providers.stream()
         .filter(provider -> provider.getName().equals(name))
