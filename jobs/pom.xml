@@ -23,17 +23,6 @@
       <artifactId>tablelog-parquet</artifactId>
     </dependency>
     <dependency>
-      <!-- Only for writers that use parquet-java; the connectors supply their own version. -->
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-hadoop</artifactId>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-client-api</artifactId>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

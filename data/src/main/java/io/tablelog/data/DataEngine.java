@@ -13,7 +13,6 @@ import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.job.AppendJob;
-import io.tablelog.data.job.RewriteContext;
 import io.tablelog.data.job.RewriteJob;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.query.QueryRunner;
@@ -22,6 +21,7 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.jobs.importing.ImportJob;
 import io.tablelog.jobs.importing.ImportSource;
 import io.tablelog.jobs.importing.ResumingInspector;
@@ -133,13 +133,14 @@ public final class DataEngine implements AutoCloseable {
 
   /** Returns a compactor, which can run one pass or run continuously. */
   public Compactor createCompactor(Table table, CompactionOptions options) {
-    Compactor.GroupRewriter rewriter =
-        (write, groups, passOptions) -> {
-          try (Session session = database.openSession()) {
-            return new RewriteContext(session, table, write, passOptions).copyGroups(groups);
-          }
-        };
-    return new Compactor(table, options, rewriter, database.getProgress());
+    LocalGroupCopier copier =
+        new LocalGroupCopier(
+            table.getObjectStore(),
+            database.getFileStores(),
+            database.getWriterOptions(),
+            database.getThreadCount(),
+            database.getProgress());
+    return new Compactor(table, database.getFileStores(), options, copier, database.getProgress());
   }
 
   /** Runs a SELECT statement on the head of each table that it names. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,7 +54,7 @@ class CompactionTest extends WarehouseTest {
     AtomicBoolean deleted = new AtomicBoolean();
     progress =
         (phase, completedCount, totalCount) -> {
-          if (phase.equals("Uploading files") && !deleted.getAndSet(true)) {
+          if (phase.equals("Copying groups") && !deleted.getAndSet(true)) {
             engine.deleteRows(table, "id = 1").commitWithoutBatchId();
           }
         };
@@ -74,6 +75,20 @@ class CompactionTest extends WarehouseTest {
       assertThat(compactor.runPass().deferredPartitionCount()).isEqualTo(1);
       job.commitWithoutBatchId();
     }
+    assertThat(compactor.runPass().removed().fileCount()).isEqualTo(2);
+  }
+
+  @Test
+  void computesTheFilterInEachPass() {
+    Table table = createTable("day int", "day");
+    appendRows(table, List.of(1), List.of(2));
+    appendRows(table, List.of(1), List.of(2));
+    AtomicInteger today = new AtomicInteger(2);
+    Compactor compactor = engine.createCompactor(table, CompactionOptions.DEFAULT);
+    compactor.setFilterFactory(schema -> Predicates.lessThan("day", today.get()));
+
+    assertThat(compactor.runPass().removed().fileCount()).isEqualTo(2);
+    today.set(3);
     assertThat(compactor.runPass().removed().fileCount()).isEqualTo(2);
   }
 

@@ -170,7 +170,8 @@ class InputRowsTest extends WarehouseTest {
     engine = configureEngine().setMemoryLimit(2 << 20).build();
     RowSource endless =
         RowSource.ofRows(Collections.nCopies(Integer.MAX_VALUE, List.of("x".repeat(4 << 20))));
-    assertThatThrownBy(engine.appendRows(createTable("a string"), endless)::commitWithoutBatchId)
+    assertThatThrownBy(
+            engine.overwriteRows(createTable("a string"), endless, "true")::commitWithoutBatchId)
         .hasMessageContaining("memory limit");
   }
 

@@ -3,7 +3,6 @@ package io.tablelog.flink;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Utf8;
-import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.MapType;
@@ -12,14 +11,15 @@ import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.format.ValueRules;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,18 +29,14 @@ import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a row against the table's schema, before any part of it is written. In the result, structs
- * and lists are arrays, a map is an array of key and value pairs, dates and timestamps are counts
- * of days and microseconds, and decimals are unscaled.
+ * Checks a row against the table's schema, before any part of it is written. The result has the
+ * objects that {@link io.tablelog.parquet.batch.ColumnVector} describes.
  */
 final class RowConverter {
   private final List<Field> columns;
-  private final int[] partitionIndexes;
 
   RowConverter(TableDefinition definition) {
     columns = definition.getSchema().getFields();
-    partitionIndexes =
-        definition.getPartitionFields().stream().mapToInt(columns::indexOf).toArray();
   }
 
   /**
@@ -54,24 +50,6 @@ final class RowConverter {
         "The Tablelog sink only appends, but received a row of kind %s",
         row.getKind());
     return convertStruct(columns, row);
-  }
-
-  /** Returns the partition of a converted row. */
-  Partition getPartition(@Nullable Object[] values) {
-    Partition partition = Partition.EMPTY;
-    for (int index : partitionIndexes) {
-      Field column = columns.get(index);
-      Object value = values[index];
-      partition =
-          partition.appendValue(
-              column.id(),
-              value == null
-                  ? null
-                  : value instanceof BigInteger unscaled
-                      ? Value.ofBigInteger(unscaled)
-                      : Value.of(column.type(), value));
-    }
-    return partition;
   }
 
   private static @Nullable Object[] convertStruct(List<Field> fields, Row row) {
@@ -95,22 +73,23 @@ final class RowConverter {
       checkArgument(field.nullable(), "Field '%s' cannot be null", field);
       return null;
     } else if (type instanceof StructType struct && value instanceof Row row) {
-      return convertStruct(struct.fields(), row);
+      return Arrays.asList(convertStruct(struct.fields(), row));
     } else if (type instanceof ListType list && value instanceof Collection<?> elements) {
-      return elements.stream().map(element -> convertValue(list.element(), element)).toArray();
+      return elements.stream().map(element -> convertValue(list.element(), element)).toList();
     } else if (type instanceof ListType list && value.getClass().isArray()) {
       return IntStream.range(0, Array.getLength(value))
           .mapToObj(index -> convertValue(list.element(), Array.get(value, index)))
-          .toArray();
+          .toList();
     } else if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
-      return entries.entrySet().stream()
-          .map(
-              entry ->
-                  new Object[] {
-                    convertValue(map.key(), entry.getKey()),
-                    convertValue(map.value(), entry.getValue())
-                  })
-          .toArray();
+      Map<@Nullable Object, @Nullable Object> converted = new LinkedHashMap<>();
+      entries.forEach(
+          (key, item) ->
+              converted.put(convertValue(map.key(), key), convertValue(map.value(), item)));
+      checkArgument(
+          converted.size() == entries.size(),
+          "Cannot write column '%s': a map has two equal keys",
+          field);
+      return converted;
     }
     try {
       checkArgument(
@@ -126,7 +105,7 @@ final class RowConverter {
 
   private static Object convertScalar(Type type, Object value) {
     if (!(type instanceof PrimitiveType primitive)) {
-      return Value.of(type, value).toBigInteger();
+      return Value.of(type, value).toObject(type);
     }
     return switch (primitive) {
       case INT -> value instanceof Integer ? value : convertNumber(primitive, value);
@@ -135,7 +114,7 @@ final class RowConverter {
       case DOUBLE -> value instanceof Double ? value : convertNumber(primitive, value);
       case STRING -> convertString(value);
       case BOOLEAN, BINARY -> Value.of(type, value).toObject(type);
-      case DATE -> Math.toIntExact(convertTemporal(type, value, LocalDate.class));
+      case DATE -> convertTemporal(type, value, LocalDate.class);
       case TIMESTAMP -> convertTemporal(type, value, Instant.class);
       case TIMESTAMP_NTZ -> convertTemporal(type, value, LocalDateTime.class);
     };
@@ -173,11 +152,12 @@ final class RowConverter {
   }
 
   /** Other classes would require an assumed time zone or unit. */
-  private static long convertTemporal(Type type, Object value, Class<?> expectedClass) {
+  private static Object convertTemporal(Type type, Object value, Class<?> expectedClass) {
     checkArgument(
         expectedClass.isInstance(value),
         "expected %s. In Flink SQL, declare timestamp as TIMESTAMP_LTZ and timestamp_ntz as TIMESTAMP",
         expectedClass.getName());
-    return Value.of(type, value).toLong();
+    ValueRules.checkValue(type, Value.of(type, value));
+    return value;
   }
 }

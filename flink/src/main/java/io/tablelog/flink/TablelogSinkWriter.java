@@ -2,9 +2,9 @@ package io.tablelog.flink;
 
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.parquet.PartitionedWriter;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -17,15 +17,12 @@ import org.jspecify.annotations.Nullable;
  * stays open after it closes, because a restored job may still have to commit them.
  */
 final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult> {
-  private static final PartitionedWriter.Limits LIMITS =
-      new PartitionedWriter.Limits(Path.of(System.getProperty("java.io.tmpdir")), 512, 128L << 20);
-
   private final TableClient client;
   private final TableDefinition definition;
   private final UnaryOperator<Row> addFieldNames;
   private final RowConverter converter;
   private final WriterLease lease;
-  private @Nullable PartitionedWriter<@Nullable Object[]> files;
+  private @Nullable TableWriter files;
   private boolean isEndOfInput;
 
   /** Takes ownership of {@code client}. */
@@ -42,14 +39,13 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
     @Nullable Object[] values = converter.convertRow(addFieldNames.apply(row));
     if (files == null) {
       files =
-          new PartitionedWriter<>(
+          new TableWriter(
               definition,
               client.table().getObjectStore(),
               lease::allocatePath,
-              () -> new ValuesWriteSupport(definition.getSchema()),
-              LIMITS);
+              WriterOptions.DEFAULT);
     }
-    files.writeRow(converter.getPartition(values), values);
+    files.writeRow(values);
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Value;
-import io.tablelog.jobs.parquet.MessageTypes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -239,7 +238,8 @@ class ScanTest extends SparkFixture {
     String location = table.getLocation(listFiles("t").get(0));
     try (ParquetFileReader reader = ParquetFileReader.open(new LocalInputFile(Path.of(location)))) {
       assertThat(reader.getFileMetaData().getSchema().toString())
-          .isEqualTo(MessageTypes.convertSchema(table.getDefinition().getSchema()).toString());
+          .contains("repeated group list", "repeated group key_value", "TIMESTAMP(MICROS,true)")
+          .doesNotContain("bag", "int96");
     }
     assertThat(queryRows("SELECT string(min(day)) FROM t")).containsExactly("1582-10-01");
     assertThat(queryRows("SELECT DISTINCT _file FROM t")).contains(location);

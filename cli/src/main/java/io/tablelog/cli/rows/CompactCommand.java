@@ -6,7 +6,6 @@ import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
-import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
@@ -41,7 +40,7 @@ public final class CompactCommand extends EngineCommand {
       names = "--where",
       paramLabel = "SQL",
       description = "Only files that may have such rows.")
-  private String condition = "true";
+  private @Nullable String condition;
 
   @Option(
       names = "--target-size",
@@ -108,8 +107,12 @@ public final class CompactCommand extends EngineCommand {
 
   private Compactor createCompactor(Catalog catalog, DataEngine engine) {
     Table table = catalog.loadTable(tableName);
-    Predicate filter = engine.parsePredicate(table.getDefinition().getSchema(), condition);
-    return engine.createCompactor(table, getCompactionOptions().withFilter(filter));
+    Compactor compactor = engine.createCompactor(table, getCompactionOptions());
+    String text = condition;
+    if (text != null) {
+      compactor.setFilterFactory(schema -> engine.parsePredicate(schema, text));
+    }
+    return compactor;
   }
 
   private Compactor awaitCompactor(Catalog catalog, DataEngine engine) throws InterruptedException {

@@ -1,5 +1,7 @@
 package io.tablelog.core.schema;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.unit.Units;
 import java.time.Duration;
@@ -10,7 +12,15 @@ public final class TableProperties {
   /** The shortest time for which any cleanup pass keeps a superseded version, such as "30d". */
   public static final String RETENTION = "retention";
 
+  /** With the value "false", row changes rewrite files instead of adding deletion vectors. */
+  public static final String DELETION_VECTORS = "deletion-vectors";
+
   private TableProperties() {}
+
+  /** Returns whether the properties let a job add vectors, which also needs format version 2. */
+  public static boolean allowsDeletionVectors(TableDefinition definition) {
+    return !"false".equals(definition.getProperties().get(DELETION_VECTORS));
+  }
 
   /**
    * Returns the table's retention, if it has the property.
@@ -26,6 +36,11 @@ public final class TableProperties {
 
   /** Rejects a value that is being set. Stored definitions are not checked, so they always load. */
   static void validateProperty(String key, String value) {
+    checkArgument(
+        !key.equals(DELETION_VECTORS) || value.equals("true") || value.equals("false"),
+        "Invalid table property %s: '%s' is neither true nor false",
+        key,
+        value);
     if (key.equals(RETENTION)) {
       var unused = parseRetention(value);
     }

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -97,6 +98,18 @@ public final class Database implements AutoCloseable {
   /** Returns whether a user's SQL may read local files. */
   public boolean isFileAccessAllowed() {
     return fileAccessAllowed;
+  }
+
+  /** Returns the limit on the threads of one job, without starting DuckDB. */
+  public int getThreadCount() {
+    String threads = properties.getProperty("threads");
+    return threads == null ? Runtime.getRuntime().availableProcessors() : Integer.parseInt(threads);
+  }
+
+  /** Returns the options of a writer that spills to this database's temporary directory. */
+  public synchronized WriterOptions getWriterOptions() {
+    checkState(!closed, "The engine is closed");
+    return WriterOptions.DEFAULT.withTemporaryDirectory(scratch.getPath());
   }
 
   public FileStores getFileStores() {

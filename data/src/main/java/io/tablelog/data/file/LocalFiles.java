@@ -1,11 +1,13 @@
 package io.tablelog.data.file;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.data.engine.Sql.quoteName;
 import static io.tablelog.data.engine.Sql.quoteText;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.tablelog.client.Table;
-import io.tablelog.client.TablelogException;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
@@ -16,12 +18,11 @@ import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Scalars;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
-import io.tablelog.parquet.format.FileRanges;
-import io.tablelog.parquet.format.FileRules;
-import io.tablelog.parquet.format.ParquetField;
-import io.tablelog.parquet.format.ParquetFooter;
-import io.tablelog.parquet.store.FileStores;
+import io.tablelog.data.file.LocalFile.Layout;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.Transfers;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,125 +31,132 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Data files that DuckDB can read: in place if they are local, and otherwise downloaded. */
+/** Writes the queries by which DuckDB reads data files, each of which is a {@link LocalFile}. */
 public final class LocalFiles implements AutoCloseable {
+  /** The column of {@link #selectRowsWithPositions} with a row's position in its file. */
+  public static final String POSITION = "__tablelog_position";
+
   private static final int DOWNLOAD_CONCURRENCY = 32;
 
-  private final TableDefinition definition;
+  private final ScanScope scope;
+  private final TableReader reader;
   private final Path directory;
   private final Map<DataFile, LocalFile> localFiles = new HashMap<>();
 
-  private record LocalFile(Path path, Layout layout) {}
+  private record ScanKey(Layout layout, boolean hasDeletedRows) {}
 
-  /** Files with equal layouts are read by one scan. */
-  private record Layout(ParquetField root, Set<Integer> misleadingIndexes, boolean hasFieldIds) {}
-
-  /** Makes {@code files} readable under {@code definition}. */
+  /** Makes all of {@code files} readable under {@code definition}. */
   public LocalFiles(
       Session session, Table table, TableDefinition definition, List<DataFile> files) {
-    this.definition = definition;
-    this.directory = session.createDirectory();
+    this(
+        session, table, ScanScope.ofColumns(definition, definition.getSchema().getFields()), files);
+  }
+
+  /** Makes {@code scope} of {@code files} readable. */
+  public LocalFiles(Session session, Table table, ScanScope scope, List<DataFile> files) {
     Database database = session.getDatabase();
-    AtomicLong completedCount = new AtomicLong();
-    List<Path> paths =
-        Transfers.runConcurrently(
+    this.scope = scope;
+    this.reader =
+        new TableReader(scope.definition(), table.getObjectStore(), database.getFileStores());
+    this.directory = session.createDirectory();
+    AtomicLong downloadCount = new AtomicLong();
+    List<LocalFile> opened =
+        Transfers.runOnThreads(
             IntStream.range(0, files.size()).boxed().toList(),
             DOWNLOAD_CONCURRENCY,
             index -> {
-              FileStores.StoredFile stored =
+              DataFile file = files.get(index);
+              Optional<Path> path =
                   database
                       .getFileStores()
-                      .resolvePath(table.getObjectStore(), files.get(index).getPath());
-              Path target = directory.resolve(index + ".parquet");
-              return stored
-                  .findLocalPath()
-                  .map(CompletableFuture::completedFuture)
-                  .orElseGet(
-                      () ->
-                          stored
-                              .store()
-                              .downloadFile(stored.key(), target)
-                              .thenRun(
-                                  () ->
-                                      database
-                                          .getProgress()
-                                          .reportProgress(
-                                              "Downloading files",
-                                              completedCount.incrementAndGet(),
-                                              files.size()))
-                              .thenApply(unused -> target));
+                      .resolvePath(table.getObjectStore(), file.getPhysicalPath())
+                      .findLocalPath();
+              LocalFile local = openFile(file, path, directory.resolve(index + ".parquet"));
+              if (path.isEmpty()) {
+                database
+                    .getProgress()
+                    .reportProgress(
+                        "Downloading files", downloadCount.incrementAndGet(), files.size());
+              }
+              return local;
             });
-    Map<Layout, Layout> distinctLayouts = new ConcurrentHashMap<>();
-    List<Layout> layouts =
-        IntStream.range(0, files.size())
-            .parallel()
-            .mapToObj(
-                index ->
-                    distinctLayouts.computeIfAbsent(
-                        readLayout(files.get(index), paths.get(index)), layout -> layout))
-            .toList();
-    for (int index = 0; index < files.size(); index++) {
-      localFiles.put(files.get(index), new LocalFile(paths.get(index), layouts.get(index)));
-    }
+    Streams.forEachPair(files.stream(), opened.stream(), localFiles::put);
   }
 
-  private static Layout readLayout(DataFile file, Path path) {
-    ParquetFooter footer;
+  private LocalFile openFile(DataFile file, Optional<Path> localPath, Path downloadPath) {
     try {
-      footer = ParquetFooter.readFile(path);
-      FileRules.verifyChecksums(footer, FileRanges.ofFile(path));
-    } catch (IllegalArgumentException | UncheckedIOException e) {
-      throw new TablelogException(
-          "Data file %s is missing or damaged: %s".formatted(file.getPath(), e.getMessage()), e);
+      return localPath.isPresent()
+          ? LocalFile.openInPlace(file, localPath.get(), scope)
+          : LocalFile.downloadFile(
+              Transfers.awaitResult(reader.readFooter(file)), downloadPath, scope);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + downloadPath + ": " + e, e);
+    } catch (RuntimeException e) {
+      throw DamagedObjectException.explainFailure("Data file " + file.getPhysicalPath(), e);
     }
-    if (footer.getRowCount() != file.getPhysicalRowCount()) {
-      throw new TablelogException(
-          "Data file %s has %s rows, but was committed with %s"
-              .formatted(file.getPath(), footer.getRowCount(), file.getPhysicalRowCount()),
-          null);
-    }
-    return new Layout(
-        footer.getRoot(), footer.findColumnsWithMisleadingBounds(), file.hasFieldIds());
   }
 
-  /** Returns a query for the rows of {@code files}, with the table's columns. */
+  /** Returns a query for the live rows of {@code files}, with the columns of the scope. */
   public String selectRows(List<DataFile> files) {
-    return files.isEmpty() ? Sql.selectNoRows(definition.getSchema()) : selectRows(files, Map.of());
+    return files.isEmpty()
+        ? Sql.selectNoRows(scope.definition().getSchema())
+        : selectRows(files, Map.of());
   }
 
-  /** Selects the rows of one or more files, with extra columns whose values depend on the file. */
+  /**
+   * Selects the live rows of one or more files, with extra columns whose values depend on the file.
+   */
   public String selectRows(
       List<DataFile> files, Map<String, ToIntFunction<DataFile>> extraColumns) {
-    Map<Layout, List<DataFile>> groups =
-        files.stream()
-            .collect(
-                Collectors.groupingBy(
-                    file -> getLocalFile(file).layout(), LinkedHashMap::new, Collectors.toList()));
+    return unionScans(files, extraColumns, false);
+  }
+
+  /** Like {@link #selectRows(List, Map)}, with the column {@link #POSITION}. */
+  public String selectRowsWithPositions(
+      List<DataFile> files, Map<String, ToIntFunction<DataFile>> extraColumns) {
+    checkState(
+        scope.predicate().equals(BoundPredicate.ALWAYS_TRUE),
+        "Skipped row groups would change the positions");
+    return unionScans(files, extraColumns, true);
+  }
+
+  private String unionScans(
+      List<DataFile> files,
+      Map<String, ToIntFunction<DataFile>> extraColumns,
+      boolean hasPositions) {
     List<String> queries = new ArrayList<>();
-    groups.forEach(
-        (layout, group) ->
-            queries.add(
-                "SELECT %s%s FROM read_parquet(%s, hive_partitioning = false) AS f(%s)"
-                    .formatted(
-                        Sql.joinItems(
-                            definition.getSchema().getFields(),
-                            field ->
-                                selectColumn(layout, group, field)
-                                    + " AS "
-                                    + quoteName(field.name())),
-                        selectExtraColumns(group, extraColumns),
-                        Sql.formatPaths(
-                            group.stream().map(file -> getLocalFile(file).path()).toList()),
-                        Sql.formatPositionalNames(layout.root().children().size()))));
+    files.stream()
+        .collect(
+            Collectors.groupingBy(
+                file -> new ScanKey(getLocalFile(file).layout(), file.getDeletedRowCount() > 0),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .forEach(
+            (key, group) ->
+                queries.add(
+                    "SELECT %s%s%s FROM read_parquet(%s, hive_partitioning = false) AS f(%s)%s"
+                        .formatted(
+                            Sql.joinItems(
+                                scope.columns(),
+                                field ->
+                                    selectColumn(key.layout(), group, field)
+                                        + " AS "
+                                        + quoteName(field.name())),
+                            selectExtraColumns(group, extraColumns),
+                            hasPositions ? ", f.file_row_number AS " + POSITION : "",
+                            Sql.formatPaths(
+                                group.stream().map(file -> getLocalFile(file).path()).toList()),
+                            Sql.formatPositionalNames(key.layout().root().children().size()),
+                            key.hasDeletedRows()
+                                ? DeletedRows.formatAntiJoin(
+                                    group, this::getLocalFile, reader.getVectorReader(), directory)
+                                : "")));
     return Sql.unionQueries(queries);
   }
 
@@ -167,9 +175,9 @@ public final class LocalFiles implements AutoCloseable {
   }
 
   private String selectColumn(Layout layout, List<DataFile> files, Field field) {
-    int partitionIndex = definition.getPartitionFieldIds().indexOf(field.id());
+    int partitionIndex = scope.definition().getPartitionFieldIds().indexOf(field.id());
     Optional<String> stored =
-        new ColumnProjection(definition, layout.hasFieldIds())
+        new ColumnProjection(scope.definition(), layout.hasFieldIds())
             .projectColumn(layout.root(), layout.misleadingIndexes(), field);
     if (stored.isPresent() || partitionIndex < 0) {
       return stored.orElse(Sql.formatNull(field.type()));
@@ -186,7 +194,7 @@ public final class LocalFiles implements AutoCloseable {
 
   private static String selectByFile(
       List<DataFile> files, Function<DataFile, String> literal, Type type) {
-    return "CAST([%s] AS %s[])[CAST(file_index AS BIGINT) + 1]"
+    return "CAST([%s] AS %s[])[CAST(f.file_index AS BIGINT) + 1]"
         .formatted(Sql.joinItems(files, literal), Sql.formatType(type));
   }
 

@@ -6,12 +6,15 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.file.LocalFiles;
+import io.tablelog.data.file.ScanScope;
 import io.tablelog.data.sql.SelectStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,10 +68,14 @@ public final class QueryRunner {
   private static QueryResult.Scan createView(
       Session session, SelectStatement statement, Table table, Snapshot snapshot) {
     TableDefinition definition = snapshot.getDefinition();
-    List<DataFile> files =
-        snapshot.scanFiles(statement.derivePredicate(table.getName(), definition.getSchema()));
+    Schema schema = definition.getSchema();
+    Predicate predicate = statement.derivePredicate(table.getName(), schema);
+    List<DataFile> files = snapshot.scanFiles(predicate);
+    ScanScope scope =
+        ScanScope.ofColumns(definition, statement.findUsedColumns(schema))
+            .withPredicate(predicate.bindToSchema(schema));
     // The session deletes the downloads when the result is closed.
-    String rows = new LocalFiles(session, table, definition, files).selectRows(files);
+    String rows = new LocalFiles(session, table, scope, files).selectRows(files);
     session.executeSql("CREATE TEMP VIEW " + quoteName(table.getName()) + " AS " + rows);
     return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
   }

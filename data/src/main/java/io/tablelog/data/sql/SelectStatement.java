@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 /** The tables that a SELECT statement reads, and the rows of each that can affect its result. */
 public final class SelectStatement {
   private final Session session;
+  private final ColumnUsage columnUsage;
   private final List<JsonNode> tableReferences = new ArrayList<>();
   private final IdentityHashMap<JsonNode, JsonNode> selectsByFilteredReference =
       new IdentityHashMap<>();
@@ -24,7 +26,14 @@ public final class SelectStatement {
   /** Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. */
   public SelectStatement(Session session, String sql) {
     this.session = session;
-    visitNode(SqlParser.parseSelect(session, sql));
+    JsonNode tree = SqlParser.parseSelect(session, sql);
+    this.columnUsage = new ColumnUsage(tree);
+    visitNode(tree);
+  }
+
+  /** Returns a superset of the columns of {@code schema} that the statement reads. */
+  public List<Field> findUsedColumns(Schema schema) {
+    return columnUsage.findUsedColumns(schema);
   }
 
   /** Returns the unqualified names in FROM clauses. */

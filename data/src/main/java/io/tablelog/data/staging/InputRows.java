@@ -11,6 +11,7 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.Input;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.input.WriteLimits;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,12 +23,6 @@ import java.util.function.Function;
 
 /** The rows of a {@link RowSource} as a query with a table's columns and types. */
 public final class InputRows {
-  /** The limit on a table's fields, nested ones included. DuckDB allocates buffers for each. */
-  private static final int MAX_FIELD_COUNT = 4096;
-
-  /** The limit on the partitions of one input, each of which needs a file. */
-  private static final int MAX_PARTITION_COUNT = 10_000;
-
   private final Session session;
   private final Schema schema;
   private final StagingTable staged;
@@ -43,12 +38,7 @@ public final class InputRows {
    */
   public InputRows(Session session, TableDefinition definition, RowSource source) {
     this.schema = definition.getSchema();
-    int fieldCount = schema.getFieldsById().size();
-    checkArgument(
-        fieldCount <= MAX_FIELD_COUNT,
-        "The table has %s columns and nested fields, but the limit for a write is %s",
-        fieldCount,
-        MAX_FIELD_COUNT);
+    WriteLimits.checkFieldCount(schema);
     this.session = session;
     this.staged = new StagingTable(session, schema);
     for (Input input : source.openInputs(schema)) {
@@ -57,7 +47,7 @@ public final class InputRows {
               ? stageRows(rows)
               : addParquet(((Input.Parquet) input).path()));
     }
-    checkPartitionCount(definition.getPartitionFields());
+    checkPartitionCount(definition);
   }
 
   private Part stageRows(Input.Rows rows) {
@@ -79,20 +69,15 @@ public final class InputRows {
         layout.selectRows(List.of(path)));
   }
 
-  private void checkPartitionCount(List<Field> partitionFields) {
+  private void checkPartitionCount(TableDefinition definition) {
+    List<Field> partitionFields = definition.getPartitionFields();
     if (partitionFields.isEmpty()) {
       return;
     }
     String names = Sql.joinNames(partitionFields);
     String query =
         "SELECT count(*) FROM (SELECT DISTINCT %s FROM (%s))".formatted(names, selectRows());
-    long partitionCount = Long.parseLong(queryTexts(query).get(0));
-    checkArgument(
-        partitionCount <= MAX_PARTITION_COUNT,
-        "The input has %s partitions of (%s), but the limit for one write is %s; split the input, or partition by a column with fewer values",
-        partitionCount,
-        names,
-        MAX_PARTITION_COUNT);
+    WriteLimits.checkPartitionCount(definition, Long.parseLong(queryTexts(query).get(0)));
   }
 
   /**

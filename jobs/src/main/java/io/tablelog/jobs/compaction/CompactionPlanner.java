@@ -5,6 +5,7 @@ import io.tablelog.jobs.FileGroups;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Chooses the groups of files that a compaction combines. */
 public final class CompactionPlanner {
@@ -26,11 +27,22 @@ public final class CompactionPlanner {
     }
     List<DataFile> selected =
         FileGroups.groupByPartition(files).values().stream()
-            .flatMap(partitionFiles -> selectSmallFiles(partitionFiles, options).stream())
+            .flatMap(
+                partitionFiles ->
+                    Stream.concat(
+                            selectSmallFiles(partitionFiles, options).stream(),
+                            partitionFiles.stream().filter(CompactionPlanner::hasManyDeletedRows))
+                        .distinct())
             .toList();
     return FileGroups.packFiles(selected, groupByteCount).stream()
-        .filter(group -> group.size() > 1)
+        .filter(group -> group.size() > 1 || hasManyDeletedRows(group.get(0)))
         .toList();
+  }
+
+  /** From a quarter on, a rewrite copies at most three rows for each one that it purges. */
+  private static boolean hasManyDeletedRows(DataFile file) {
+    return file.getDeletedRowCount() > 0
+        && file.getDeletedRowCount() * 4 >= file.getPhysicalRowCount();
   }
 
   /**

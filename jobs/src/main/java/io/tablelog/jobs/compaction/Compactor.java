@@ -4,14 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tablelog.client.Change;
-import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
-import io.tablelog.client.TableWrite;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
@@ -23,7 +22,8 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
-import io.tablelog.jobs.rewrite.FileRewrite;
+import io.tablelog.parquet.copy.FileCopy;
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.StorageException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -50,28 +50,47 @@ public final class Compactor {
   private static final int MAX_FAILED_GROUP_COUNT = 100;
 
   private final Table table;
-  private final GroupRewriter rewriter;
+  private final FileStores fileStores;
+  private final GroupCopier copier;
   private final ProgressListener progress;
   private final Set<Partition> deferredPartitions = new HashSet<>();
   private CompactionOptions options;
+  private Function<Schema, Predicate> filterFactory;
+  private BoundPredicate examinedFilter = BoundPredicate.ALWAYS_TRUE;
   private long examinedVersion = -1;
 
-  /** Copies rows, which a query engine does. */
+  /**
+   * Runs a {@link io.tablelog.parquet.copy.FileCopier} on each group, in this process or in others.
+   */
   @FunctionalInterface
-  public interface GroupRewriter {
+  public interface GroupCopier {
     /**
-     * Writes the rows of each group, unchanged, to new files of {@code write} without adding them.
+     * Copies the live rows of each group to new files of {@code transaction}, without adding them.
      */
-    List<FileRewrite> rewriteGroups(
-        TableWrite write, List<List<DataFile>> groups, CompactionOptions options);
+    List<FileCopy> copyGroups(
+        Transaction transaction, List<List<DataFile>> groups, CompactionOptions options);
   }
 
   public Compactor(
-      Table table, CompactionOptions options, GroupRewriter rewriter, ProgressListener progress) {
+      Table table,
+      FileStores fileStores,
+      CompactionOptions options,
+      GroupCopier copier,
+      ProgressListener progress) {
     this.table = table;
+    this.fileStores = fileStores;
     this.options = options;
-    this.rewriter = rewriter;
+    this.copier = copier;
     this.progress = progress;
+    this.filterFactory = schema -> options.filter();
+  }
+
+  /**
+   * Replaces the filter of the options with one that each pass computes, from the clock for
+   * example.
+   */
+  public void setFilterFactory(Function<Schema, Predicate> filterFactory) {
+    this.filterFactory = filterFactory;
   }
 
   /**
@@ -82,8 +101,19 @@ public final class Compactor {
    */
   public CompactionResult runPass() {
     Snapshot snapshot = table.getSnapshot();
-    options.sortColumns().forEach(snapshot.getDefinition().getSchema()::getField);
-    Predicate predicate = Predicates.and(options.filter(), findChangedPartitions(snapshot));
+    Schema schema = snapshot.getDefinition().getSchema();
+    for (String name : options.sortColumns()) {
+      checkArgument(
+          !schema.getField(name).type().isNested(),
+          "Cannot sort by '%s', which is a struct, list or map",
+          name);
+    }
+    Predicate filter = filterFactory.apply(schema);
+    if (!filter.bindToSchema(schema).equals(examinedFilter)) {
+      // Partitions that have not changed may match now.
+      examinedVersion = -1;
+    }
+    Predicate predicate = Predicates.and(filter, findChangedPartitions(snapshot));
     List<List<DataFile>> groups =
         CompactionPlanner.planGroups(snapshot.scanFiles(predicate), options);
     Pass pass = new Pass(snapshot.getVersion());
@@ -95,6 +125,7 @@ public final class Compactor {
       completedCount += batch.size();
     }
     examinedVersion = snapshot.getVersion();
+    examinedFilter = filter.bindToSchema(schema);
     deferredPartitions.clear();
     deferredPartitions.addAll(pass.deferred);
     options = options.withRewriteAll(false);
@@ -177,7 +208,10 @@ public final class Compactor {
   /** Ignores statistics: the combined bounds of files that do not match may match. */
   private static boolean mayMatchPartition(BoundPredicate predicate, DataFile file) {
     return predicate.mayMatch(
-        DataFile.builder().setPath(file.getPath()).setPartition(file.getPartition()).build());
+        DataFile.builder()
+            .setPath(file.getPhysicalPath())
+            .setPartition(file.getPartition())
+            .build());
   }
 
   /** The commits of one pass. */
@@ -198,6 +232,7 @@ public final class Compactor {
       if (undeclared.isEmpty()) {
         return;
       }
+      Instant readTime = Instant.now();
       try (Transaction transaction = table.beginTransaction()) {
         transaction.setOperation("compact");
         // Only files that are live at the transaction's version are protected from cleanup.
@@ -210,19 +245,19 @@ public final class Compactor {
         List<List<DataFile>> groups =
             omitGroups(undeclared, group -> group, file -> !liveFiles.contains(file));
         if (!groups.isEmpty()) {
-          // A job that began during the rewrite would have to redo the inputs.
-          commitRewrites(
-              transaction,
-              omitDeclared(rewriteReadableGroups(transaction, groups), FileRewrite::inputs));
+          // A transaction that declared its rewrite during the copy would have to redo the inputs.
+          commitCopies(
+              new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime),
+              omitDeclared(copyReadableGroups(transaction, groups), FileCopy::inputs));
         }
       }
     }
 
     /** Bisects {@code groups} after a failure, and defers each group that fails by itself. */
-    private List<FileRewrite> rewriteReadableGroups(
+    private List<FileCopy> copyReadableGroups(
         Transaction transaction, List<List<DataFile>> groups) {
       try {
-        return rewriter.rewriteGroups(transaction, groups, options);
+        return copier.copyGroups(transaction, groups, options);
       } catch (RuntimeException e) {
         if (!mayBeCausedByFile(e)
             || Thread.currentThread().isInterrupted()
@@ -236,43 +271,24 @@ public final class Compactor {
         }
       }
       return Lists.partition(groups, (groups.size() + 1) / 2).stream()
-          .flatMap(half -> rewriteReadableGroups(transaction, half).stream())
+          .flatMap(half -> copyReadableGroups(transaction, half).stream())
           .toList();
     }
 
-    /** Commits the rewrites whose inputs no other job has removed. */
-    private void commitRewrites(Transaction transaction, List<FileRewrite> candidates) {
-      List<FileRewrite> rewrites = candidates;
-      while (!rewrites.isEmpty()) {
-        List<DataFile> inputs =
-            rewrites.stream().flatMap(rewrite -> rewrite.inputs().stream()).toList();
-        List<DataFile> outputs =
-            rewrites.stream().flatMap(rewrite -> rewrite.outputs().stream()).toList();
-        transaction.removeFiles(inputs);
-        transaction.addFiles(outputs);
-        try {
-          version = transaction.commitWithoutBatchId().version();
-          commitCount++;
-          removed.addAll(inputs);
-          added.addAll(outputs);
-          return;
-        } catch (CommitConflictException e) {
-          Schema schema = transaction.getDefinition().getSchema();
-          Set<DataFile> replaced = new HashSet<>();
-          transaction
-              .advanceReadVersion()
-              .forEach(change -> replaced.addAll(change.removedFiles()));
-          boolean schemaChanged = !schema.equals(transaction.getDefinition().getSchema());
-          if (replaced.isEmpty() && !schemaChanged) {
-            throw e;
-          }
-          transaction.cancelRemovals(inputs);
-          transaction.cancelAdditions(outputs);
-          rewrites =
-              omitGroups(
-                  rewrites, FileRewrite::inputs, file -> schemaChanged || replaced.contains(file));
-        }
-      }
+    private void commitCopies(CompactionCommit commit, List<FileCopy> copies) {
+      Set<FileCopy> abandoned = Sets.newIdentityHashSet();
+      abandoned.addAll(copies);
+      commit
+          .commitCopies(copies)
+          .ifPresent(
+              result -> {
+                version = result.version();
+                commitCount++;
+                removed.addAll(result.removed());
+                added.addAll(result.added());
+                result.copies().forEach(abandoned::remove);
+              });
+      abandoned.forEach(copy -> deferred.add(copy.inputs().get(0).getPartition()));
     }
 
     private <T> List<T> omitDeclared(List<T> groups, Function<T, List<DataFile>> getFiles) {

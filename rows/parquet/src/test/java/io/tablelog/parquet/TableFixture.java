@@ -85,7 +85,7 @@ final class TableFixture {
     DeletionVectorWriter writer = new DeletionVectorWriter(store, this::allocatePath);
     DeletionVector vector = writer.addVector(file, positions, 1);
     writer.uploadVectors().join();
-    return file.withAttributes(file.getAttributes().withDeletionVector(vector));
+    return file.withDeletionVector(vector);
   }
 
   byte[] readObject(String key) {

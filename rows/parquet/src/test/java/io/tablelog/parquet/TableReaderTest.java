@@ -4,6 +4,7 @@ import static io.tablelog.parquet.TableFixture.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileAttributes;
 import io.tablelog.core.schema.DecimalType;
@@ -12,12 +13,15 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.format.RowLineage;
+import io.tablelog.parquet.read.OpenedFile;
+import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.write.WriterOptions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -107,6 +111,29 @@ class TableReaderTest {
         .readRows((row, position) -> ids.add(row[0]));
     assertThat(ids).containsExactly(345_678);
     assertThat(sumRequestLengths(table)).isLessThan(file.getByteCount() / 15);
+  }
+
+  @Test
+  void selectsThePagesWhoseStatisticsMayMatch() {
+    TableFixture table = new TableFixture("id int");
+    DataFile file =
+        table.writeFile(createRows(100_000, index -> new Object[] {index < 30_000 ? null : index}));
+    TableReader reader = table.createReader();
+    OpenedFile opened = reader.readFooter(file).join();
+
+    Map.of(
+            Predicates.equal("id", 65_000), RoaringBitmap.bitmapOfRange(60_000, 80_000),
+            Predicates.isNull("id"), RoaringBitmap.bitmapOfRange(0, 40_000),
+            Predicates.equal("id", 5), new RoaringBitmap())
+        .forEach(
+            (predicate, expected) ->
+                assertThat(
+                        reader
+                            .selectPositions(
+                                opened, predicate.bindToSchema(table.definition.getSchema()))
+                            .join()
+                            .toArray())
+                    .isEqualTo(expected.toArray()));
   }
 
   @Test

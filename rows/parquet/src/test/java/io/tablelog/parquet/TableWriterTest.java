@@ -76,7 +76,7 @@ class TableWriterTest {
                 .writeRows(
                     WriterOptions.DEFAULT.withMaxRowCount(4),
                     createRows(10, index -> new Object[] {index})))
-        .map(DataFile::getRowCount)
+        .map(DataFile::getPhysicalRowCount)
         .containsExactly(4L, 4L, 2L);
   }
 

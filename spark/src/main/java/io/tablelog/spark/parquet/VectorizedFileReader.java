@@ -1,15 +1,17 @@
 package io.tablelog.spark.parquet;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.parquet.MessageTypes;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.mapred.FileSplit;
@@ -26,6 +28,7 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFilters;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
@@ -135,16 +138,34 @@ public final class VectorizedFileReader {
    */
   private static boolean canFilterColumn(
       Field field, MessageType fileSchema, FileProjection projection) {
-    if (field.type().isFloatingPoint()
-        || !projection.findColumnName(field).equals(Optional.of(field.name()))) {
+    if (!projection.findColumnName(field).equals(Optional.of(field.name()))) {
       return false;
     }
     var stored = fileSchema.getType(field.name()).asPrimitiveType();
-    var expected = MessageTypes.convertField(field).asPrimitiveType();
-    return stored.getPrimitiveTypeName() == expected.getPrimitiveTypeName()
-        && (stored.getLogicalTypeAnnotation() == null
-            || stored.getLogicalTypeAnnotation().equals(LogicalTypeAnnotation.intType(32, true))
-            || stored.getLogicalTypeAnnotation().equals(LogicalTypeAnnotation.intType(64, true))
-            || stored.getLogicalTypeAnnotation().equals(expected.getLogicalTypeAnnotation()));
+    LogicalTypeAnnotation annotation = stored.getLogicalTypeAnnotation();
+    if (field.type() instanceof DecimalType decimal) {
+      return LogicalTypeAnnotation.decimalType(decimal.scale(), decimal.precision())
+          .equals(annotation);
+    }
+    PrimitiveTypeName physicalType = stored.getPrimitiveTypeName();
+    BiPredicate<PrimitiveTypeName, LogicalTypeAnnotation> isStoredAs =
+        (expectedType, expectedAnnotation) ->
+            physicalType == expectedType
+                && (annotation == null || annotation.equals(expectedAnnotation));
+    return switch ((PrimitiveType) field.type()) {
+      case FLOAT, DOUBLE -> false;
+      case BOOLEAN -> true;
+      case BINARY -> physicalType == PrimitiveTypeName.BINARY && annotation == null;
+      case STRING -> isStoredAs.test(PrimitiveTypeName.BINARY, LogicalTypeAnnotation.stringType());
+      case INT -> isStoredAs.test(PrimitiveTypeName.INT32, LogicalTypeAnnotation.intType(32, true));
+      case BIGINT ->
+          isStoredAs.test(PrimitiveTypeName.INT64, LogicalTypeAnnotation.intType(64, true));
+      case DATE -> isStoredAs.test(PrimitiveTypeName.INT32, LogicalTypeAnnotation.dateType());
+      case TIMESTAMP, TIMESTAMP_NTZ ->
+          isStoredAs.test(
+              PrimitiveTypeName.INT64,
+              LogicalTypeAnnotation.timestampType(
+                  field.type() == PrimitiveType.TIMESTAMP, LogicalTypeAnnotation.TimeUnit.MICROS));
+    };
   }
 }

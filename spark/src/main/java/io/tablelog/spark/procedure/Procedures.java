@@ -5,7 +5,6 @@ import static io.tablelog.spark.procedure.SqlProcedure.allowValue;
 import static io.tablelog.spark.procedure.SqlProcedure.requireText;
 
 import io.tablelog.client.TableNotFoundException;
-import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
@@ -22,8 +21,6 @@ import io.tablelog.spark.procedure.SqlProcedure.Arguments;
 import io.tablelog.spark.procedure.SqlProcedure.Result;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
-import io.tablelog.spark.write.FileLimits;
-import io.tablelog.spark.write.RowJobs;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
@@ -111,13 +108,9 @@ public final class Procedures {
     CompactionResult result =
         new Compactor(
                 head.table(),
+                warehouse.getStorage().getStores(),
                 options,
-                (write, groups, unused) ->
-                    new RowJobs(
-                            head.travelTo(((Transaction) write).getSnapshot()),
-                            write.getFileAllocator(),
-                            new FileLimits(options.targetByteCount(), 0))
-                        .copyGroups(groups, options.sortColumns()),
+                new ExecutorGroupCopier(head),
                 ProgressListener.NONE)
             .runPass();
     return new Result(

@@ -90,17 +90,6 @@ public final class RowJobs {
         .withColumn(GROUP, functions.spark_partition_id());
   }
 
-  /** Copies the rows of each group, whose files are in one partition. */
-  public List<FileRewrite> copyGroups(List<List<DataFile>> groups, List<String> sortColumns) {
-    Dataset<Row> rows = readGroups(groups, "c");
-    if (!sortColumns.isEmpty()) {
-      rows =
-          rows.sortWithinPartitions(
-              getColumns("c", sortColumns.stream().map(version.getSchema()::getField).toList()));
-    }
-    return writeGroups(groups, rows, "c");
-  }
-
   /**
    * Writes each group's rows to files of its own. Within a task, {@code rows} should be ordered by
    * group and partition; otherwise there are more files.

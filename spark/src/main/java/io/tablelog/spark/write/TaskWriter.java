@@ -1,107 +1,54 @@
 package io.tablelog.spark.write;
 
+import com.google.common.primitives.Ints;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.Partition;
-import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.parquet.PartitionedWriter;
-import io.tablelog.parquet.store.FileStores.StoredFile;
-import io.tablelog.spark.convert.SparkSchemas;
-import io.tablelog.spark.convert.SparkValues;
-import io.tablelog.spark.parquet.InternalRowWriteSupport;
-import io.tablelog.storage.PrefixedObjectStore;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.spark.convert.InternalRows;
+import io.tablelog.spark.session.TableFiles;
 import java.util.List;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.expressions.BoundReference;
-import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
-import org.apache.spark.util.Utils;
 import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Writes the rows of one task attempt, which are sorted by partition, to paths of its own. */
 public final class TaskWriter implements DataWriter<InternalRow> {
 
-  private final List<Field> partitionFields;
-  private final List<Expression> partitionColumns = new ArrayList<>();
   private final @Nullable UnsafeProjection conversion;
-  private final @Nullable UnsafeProjection partitionProjection;
-  private final PartitionedWriter<InternalRow> files;
-  private final long maxRowCount;
-  private long rowCount;
-  private @Nullable UnsafeRow partitionRow;
-  private Partition partition = Partition.EMPTY;
+  private final TableWriter files;
 
   /** The uploaded files of a task attempt. */
   public record WrittenFiles(List<DataFile> files) implements WriterCommitMessage {}
 
   TaskWriter(TaskWriterFactory factory) {
-    TableDefinition definition = factory.table().definition();
-    partitionFields = definition.getPartitionFields();
-    for (Field field : partitionFields) {
-      partitionColumns.add(
-          new BoundReference(
-              definition.getSchema().getFields().indexOf(field),
-              SparkSchemas.toSparkType(field.type()),
-              true));
-    }
-    conversion = createProjection(factory.conversion());
-    partitionProjection = createProjection(partitionColumns);
-    StoredFile root =
-        factory.table().storage().getStores().resolveLocation(factory.table().location());
+    conversion =
+        factory.conversion().isEmpty()
+            ? null
+            : UnsafeProjection.create(CollectionConverters.asScala(factory.conversion()).toSeq());
+    FileLimits limits = factory.limits();
     files =
-        new PartitionedWriter<>(
-            definition,
-            new PrefixedObjectStore(root.store(), root.key()),
+        new TableWriter(
+            factory.table().definition(),
+            factory.table().getObjectStore(),
             factory.allocator()::allocatePath,
-            () -> new InternalRowWriteSupport(definition.getSchema()),
-            new PartitionedWriter.Limits(
-                Path.of(Utils.getLocalDir(SparkEnv.get().conf())),
-                1,
-                factory.limits().targetByteCount()));
-    maxRowCount = factory.limits().maxRowCount();
-  }
-
-  private static @Nullable UnsafeProjection createProjection(List<Expression> expressions) {
-    return expressions.isEmpty()
-        ? null
-        : UnsafeProjection.create(CollectionConverters.asScala(expressions).toSeq());
+            TableFiles.getWriterOptions()
+                .withTargetByteCount(limits.targetByteCount())
+                .withMaxRowCount(
+                    limits.maxRowCount() > 0
+                        ? Ints.saturatedCast(limits.maxRowCount())
+                        : Integer.MAX_VALUE)
+                .withMaxOpenFileCount(1));
   }
 
   @Override
-  public void write(InternalRow input) throws IOException {
-    InternalRow row = conversion == null ? input : conversion.apply(input);
-    if (partitionProjection != null) {
-      UnsafeRow values = partitionProjection.apply(row);
-      if (!values.equals(partitionRow)) {
-        partitionRow = values.copy();
-        rowCount = 0;
-        partition = Partition.EMPTY;
-        for (int index = 0; index < partitionFields.size(); index++) {
-          Field field = partitionFields.get(index);
-          partition =
-              partition.appendValue(
-                  field.id(),
-                  SparkValues.fromInternal(field.type(), partitionColumns.get(index).eval(row)));
-        }
-      }
-    }
-    files.writeRow(partition, row);
-    if (++rowCount == maxRowCount) {
-      files.finishOpenFiles();
-      rowCount = 0;
-    }
+  public void write(InternalRow input) {
+    files.writeRow(conversion == null ? input : conversion.apply(input), InternalRows::appendRow);
   }
 
   @Override
-  public WrittenFiles commit() throws IOException {
+  public WrittenFiles commit() {
     return new WrittenFiles(files.finishFiles());
   }
 
@@ -109,7 +56,7 @@ public final class TaskWriter implements DataWriter<InternalRow> {
   public void abort() {}
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     files.close();
   }
 }

@@ -44,7 +44,7 @@ public final class DeletionVectorReader {
     RoaringBitmap[] bitmaps = new RoaringBitmap[files.size()];
     Map<String, Map<Integer, DeletionVector>> vectorsByPath = new LinkedHashMap<>();
     for (int index = 0; index < bitmaps.length; index++) {
-      DeletionVector vector = files.get(index).getAttributes().deletionVector().orElse(null);
+      DeletionVector vector = files.get(index).findDeletionVector().orElse(null);
       if (vector == null) {
         bitmaps[index] = new RoaringBitmap();
       } else {

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -83,18 +84,22 @@ public final class FileRules {
 
   /** Checks a file whose rows are copied, by a reader that keeps nanoseconds and ignores bounds. */
   public static void checkInputFile(ParquetFooter footer, FileRanges file) {
-    verifyChecksums(footer, file);
+    verifyChecksums(footer, file, columnIndex -> true);
     applyRule(
         footer,
         (leaf, rowGroup) -> new ChunkValidator(footer, file, leaf, rowGroup).checkCalendar());
   }
 
   /** Verifies the page checksums, if the file has any, for a reader that ignores them. */
-  public static void verifyChecksums(ParquetFooter footer, FileRanges file) {
+  public static void verifyChecksums(
+      ParquetFooter footer, FileRanges file, IntPredicate includesColumn) {
     applyRule(
         footer,
-        (leaf, rowGroup) ->
-            ColumnChunkReader.verifyChecksums(file, leaf.getChunkMetadata(rowGroup)));
+        (leaf, rowGroup) -> {
+          if (includesColumn.test(leaf.columnIndex())) {
+            ColumnChunkReader.verifyChecksums(file, leaf.getChunkMetadata(rowGroup));
+          }
+        });
   }
 
   private static void applyRule(ParquetFooter footer, ChunkRule rule) {

@@ -13,6 +13,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -61,6 +62,22 @@ final class FooterStatistics {
         ? new ColumnStatistics(
             fieldId, nullCount, nanCount, Collections.min(bounds), Collections.max(bounds))
         : new ColumnStatistics(fieldId, nullCount, nanCount, null, null);
+  }
+
+  ColumnStatistics decodePageStatistics(int fieldId, ColumnIndex pages, int index) {
+    Statistics statistics = new Statistics();
+    if (!pages.getNull_pages().get(index)) {
+      statistics
+          .setMin_value(pages.getMin_values().get(index))
+          .setMax_value(pages.getMax_values().get(index));
+    }
+    List<Value> bounds = decodeBounds(statistics);
+    return new ColumnStatistics(
+        fieldId,
+        pages.isSetNull_counts() ? pages.getNull_counts().get(index) : UNKNOWN_COUNT,
+        getNanCount(statistics),
+        bounds.isEmpty() ? null : bounds.get(0),
+        bounds.isEmpty() ? null : bounds.get(1));
   }
 
   /** Returns whether a row group has bounds that an engine may trust although they are wrong. */

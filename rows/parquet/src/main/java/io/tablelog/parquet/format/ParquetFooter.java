@@ -11,6 +11,7 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.RangeReader;
 import io.tablelog.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -18,9 +19,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
@@ -131,6 +135,52 @@ public final class ParquetFooter {
     return metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
   }
 
+  /** Throws {@link IllegalArgumentException} unless this footer has the rows of {@code file}. */
+  public void checkRowCount(DataFile file) {
+    checkArgument(
+        getRowCount() == file.getPhysicalRowCount(),
+        "it has %s rows, but was committed with %s",
+        getRowCount(),
+        file.getPhysicalRowCount());
+  }
+
+  /** Returns the footer that the file would have with only {@code rowGroups}. */
+  public ParquetFooter withRowGroups(List<RowGroup> rowGroups) {
+    long rowCount = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
+    FileMetaData selected =
+        new FileMetaData(metadata.getVersion(), metadata.getSchema(), rowCount, rowGroups)
+            .setCreated_by(metadata.getCreated_by())
+            .setKey_value_metadata(metadata.getKey_value_metadata());
+    // An order that this version of Parquet does not know cannot be encoded again.
+    if (metadata.isSetColumn_orders()
+        && metadata.getColumn_orders().stream().allMatch(order -> order.isSet())) {
+      selected.setColumn_orders(metadata.getColumn_orders());
+    }
+    return new ParquetFooter(selected, byteCount);
+  }
+
+  /** Returns the byte ranges of the chunks of the top-level columns at {@code columnIndexes}. */
+  public List<ByteRange> listChunkRanges(Set<Integer> columnIndexes) {
+    return LeafColumn.listLeaves(metadata.getSchema()).stream()
+        .filter(leaf -> columnIndexes.contains(leaf.columnIndex()))
+        .flatMap(leaf -> metadata.getRow_groups().stream().map(leaf::getChunkMetadata))
+        .map(FileRanges::getChunkRange)
+        .toList();
+  }
+
+  /** Returns the end of a file: {@code metadata}, its length and the magic number. */
+  public static byte[] encodeFooter(FileMetaData metadata) throws IOException {
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    Util.writeFileMetaData(metadata, footer);
+    footer.writeBytes(
+        ByteBuffer.allocate(TRAILER_BYTE_COUNT)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(footer.size())
+            .putInt(MAGIC)
+            .array());
+    return footer.toByteArray();
+  }
+
   public WriterProfile getWriter() {
     return writer;
   }
@@ -154,6 +204,15 @@ public final class ParquetFooter {
   /** Returns the exact counts and untruncated bounds that the footer has for a scalar column. */
   public ColumnStatistics computeStatistics(ParquetField column, int fieldId) {
     return new FooterStatistics(metadata, writer, column).computeStatistics(fieldId);
+  }
+
+  /** Returns the statistics of each page of a scalar column's chunk. */
+  public List<ColumnStatistics> computePageStatistics(
+      ParquetField column, int fieldId, ColumnIndex pages) {
+    FooterStatistics decoder = new FooterStatistics(metadata, writer, column);
+    return IntStream.range(0, pages.getNull_pagesSize())
+        .mapToObj(index -> decoder.decodePageStatistics(fieldId, pages, index))
+        .toList();
   }
 
   /**

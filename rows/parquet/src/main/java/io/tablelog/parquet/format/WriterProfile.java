@@ -36,6 +36,10 @@ public final class WriterProfile {
     return properties.containsKey(key);
   }
 
+  public boolean isTablelog() {
+    return createdBy.startsWith("tablelog ");
+  }
+
   /** Returns whether delta-rs, or Delta with column mapping or row tracking, wrote the file. */
   public boolean isDeltaWriter() {
     return createdBy.startsWith("delta-rs")

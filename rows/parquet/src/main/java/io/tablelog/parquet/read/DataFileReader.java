@@ -86,7 +86,7 @@ public final class DataFileReader {
       remainingGroupRowCount -= rowCount;
       return batch;
     } catch (IOException | RuntimeException e) {
-      throw DamagedObjectException.explainFailure("Data file " + getFile().getPath(), e);
+      throw DamagedObjectException.explainFailure("Data file " + getFile().getPhysicalPath(), e);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.tablelog.parquet.read;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.tablelog.core.file.DataFile;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.store.RangeReader;
@@ -9,10 +7,6 @@ import io.tablelog.parquet.store.RangeReader;
 /** A data file with its footer, and access to its bytes. It holds nothing that must be closed. */
 public record OpenedFile(DataFile file, ParquetFooter footer, RangeReader ranges) {
   public OpenedFile {
-    checkArgument(
-        footer.getRowCount() == file.getRowCount(),
-        "it has %s rows, but was committed with %s",
-        footer.getRowCount(),
-        file.getRowCount());
+    footer.checkRowCount(file);
   }
 }

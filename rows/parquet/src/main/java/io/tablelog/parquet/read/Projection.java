@@ -2,6 +2,7 @@ package io.tablelog.parquet.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.client.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
@@ -42,19 +43,13 @@ final class Projection {
     this.file = source.file();
     this.storedLeaves = LeafColumn.listLeaves(source.footer().getMetadata().getSchema());
     for (Field field : fields) {
-      ColumnReader stored =
-          source
-              .footer()
-              .getRoot()
-              .findChild(field, definition, file.hasFieldIds())
-              .map(column -> projectColumn(field, column))
-              .orElseGet(() -> projectAbsentColumn(field));
+      ParquetField root = source.footer().getRoot();
       if (field.id() == RowLineage.ROW_ID.id()) {
-        columns.add(inheritValues(stored, file.getAttributes().firstRowId(), 1));
+        columns.add(projectLineage(field, root, file.getAttributes().firstRowId(), 1));
       } else if (field.id() == RowLineage.UPDATE_VERSION.id()) {
-        columns.add(inheritValues(stored, file.getAttributes().addedVersion(), 0));
+        columns.add(projectLineage(field, root, file.getAttributes().addedVersion(), 0));
       } else {
-        columns.add(stored);
+        columns.add(projectColumn(field, root));
       }
     }
   }
@@ -71,7 +66,13 @@ final class Projection {
     batch.finishRows(end - start);
   }
 
-  private ColumnReader projectColumn(Field field, ParquetField stored) {
+  private ColumnReader projectColumn(Field field, ParquetField root) {
+    return root.findChild(field, definition, file.hasFieldIds())
+        .map(stored -> projectStoredColumn(field, stored))
+        .orElseGet(() -> projectAbsentColumn(field));
+  }
+
+  private ColumnReader projectStoredColumn(Field field, ParquetField stored) {
     if (!field.type().isNested()) {
       return addLeaf(stored, field.type())::readValues;
     }
@@ -101,7 +102,13 @@ final class Projection {
   }
 
   /** Replaces each null with {@code base + step * position}, if the file has a base. */
-  private static ColumnReader inheritValues(ColumnReader stored, OptionalLong base, long step) {
+  private ColumnReader projectLineage(
+      Field field, ParquetField root, OptionalLong base, long step) {
+    // Any lineage in an imported file is that of another table.
+    boolean isImported =
+        !file.hasFieldIds()
+            || (base.isPresent() && ExternalStores.isAbsolute(file.getPhysicalPath()));
+    ColumnReader stored = isImported ? projectAbsentColumn(field) : projectColumn(field, root);
     if (base.isEmpty()) {
       return stored;
     }

@@ -6,9 +6,7 @@ import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.store.ByteRange;
 import io.tablelog.parquet.store.RangeReader.RangeStream;
 import io.tablelog.parquet.store.Transfers;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -17,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Util;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The pages of one row group that hold selected rows. Creating it starts to fetch them. */
@@ -91,20 +88,14 @@ final class RowGroupPages {
                               endPosition)))
               .toList());
     }
-    List<ByteRange> indexRanges =
-        chunks.stream()
-            .map(
-                chunk ->
-                    ByteRange.ofLength(
-                        chunk.getOffset_index_offset(), chunk.getOffset_index_length()))
-            .toList();
+    List<ByteRange> indexRanges = chunks.stream().map(PageIndexes::getOffsetIndexRange).toList();
     return Futures.collectResults(source.ranges().readRanges(indexRanges))
         .thenApply(
             indexes -> Streams.zip(chunks.stream(), indexes.stream(), this::selectPages).toList());
   }
 
   private List<PageRange> selectPages(ColumnChunk chunk, ByteBuffer offsetIndex) {
-    List<PageLocation> pages = parseOffsetIndex(offsetIndex);
+    List<PageLocation> pages = PageIndexes.parseOffsetIndex(offsetIndex);
     List<PageRange> ranges = new ArrayList<>();
     long chunkOffset = FileRanges.getChunkRange(chunk.getMeta_data()).offset();
     if (chunkOffset < pages.get(0).getOffset()) {
@@ -133,16 +124,6 @@ final class RowGroupPages {
       }
     }
     return ranges;
-  }
-
-  private static List<PageLocation> parseOffsetIndex(ByteBuffer bytes) {
-    try {
-      return Util.readOffsetIndex(
-              new ByteArrayInputStream(bytes.array(), bytes.arrayOffset(), bytes.remaining()))
-          .getPage_locations();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private List<List<PageRun>> openRanges(List<List<PageRange>> rangesByLeaf) {

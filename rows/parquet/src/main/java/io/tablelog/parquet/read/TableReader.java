@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
@@ -67,11 +69,11 @@ public final class TableReader {
   /** Returns the positions of {@code file} that are not among {@code deletedPositions}. */
   public static RoaringBitmap getLivePositions(DataFile file, RoaringBitmap deletedPositions) {
     checkArgument(
-        file.getRowCount() <= Integer.MAX_VALUE,
+        file.getPhysicalRowCount() <= Integer.MAX_VALUE,
         "%s has more than %s rows",
         file,
         Integer.MAX_VALUE);
-    return RoaringBitmap.flip(deletedPositions, 0, file.getRowCount());
+    return RoaringBitmap.flip(deletedPositions, 0, file.getPhysicalRowCount());
   }
 
   /** Opens the live rows of {@code file}. Its vector and its footer are read concurrently. */
@@ -94,7 +96,7 @@ public final class TableReader {
   private CompletableFuture<DataFileReader> openFile(
       DataFile file, List<Field> columns, CompletableFuture<RoaringBitmap> positions) {
     return DamagedObjectException.explainFailure(
-        "Data file " + file.getPath(),
+        "Data file " + file.getPhysicalPath(),
         readFooter(file)
             .thenCombine(positions, (opened, selected) -> openRows(opened, columns, selected)));
   }
@@ -132,8 +134,8 @@ public final class TableReader {
   public CompletableFuture<OpenedFile> readFooter(DataFile file) {
     long byteCount = file.getByteCount();
     return DamagedObjectException.explainFailure(
-        "Data file " + file.getPath(),
-        new RangeReader(resolvePath.apply(file.getPath()))
+        "Data file " + file.getPhysicalPath(),
+        new RangeReader(resolvePath.apply(file.getPhysicalPath()))
             .cacheRange(
                 new ByteRange(
                     byteCount <= WHOLE_FILE_BYTE_COUNT ? 0 : byteCount - TAIL_BYTE_COUNT,
@@ -142,6 +144,15 @@ public final class TableReader {
                 ranges ->
                     ParquetFooter.readObject(ranges, byteCount)
                         .thenApply(footer -> new OpenedFile(file, footer, ranges))));
+  }
+
+  /** Returns the rows, deleted or not, whose row group and pages may match {@code predicate}. */
+  public CompletableFuture<RoaringBitmap> selectPositions(
+      OpenedFile source, BoundPredicate predicate) {
+    return DamagedObjectException.explainFailure(
+        "Data file " + source.file().getPhysicalPath(),
+        Futures.callOperation(
+            () -> new StatisticsFilter(definition, source, predicate).selectPositions()));
   }
 
   /** Opens the rows at {@code positions}, deleted or not, without reading the footer again. */

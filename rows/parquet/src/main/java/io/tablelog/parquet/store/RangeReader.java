@@ -2,13 +2,17 @@ package io.tablelog.parquet.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.tablelog.parquet.store.FileStores.StoredFile;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +85,30 @@ public final class RangeReader {
               new ByteRange(firstParts.get(index).end(), ranges.get(index).end())));
     }
     return streams;
+  }
+
+  /** Writes each of {@code ranges} to the same offset of {@code target}. It blocks. */
+  public void copyRanges(List<ByteRange> ranges, FileChannel target) throws IOException {
+    List<ByteRange> parts = new ArrayList<>();
+    for (ByteRange range : ranges) {
+      for (long offset = range.offset();
+          offset < range.end();
+          offset += ByteRange.MAX_REQUEST_BYTE_COUNT) {
+        parts.add(getFirstPart(new ByteRange(offset, range.end())));
+      }
+    }
+    List<ByteRange> requests =
+        ByteRange.coalesceRanges(parts).values().stream().distinct().toList();
+    for (List<ByteRange> group : Lists.partition(requests, READ_AHEAD_REQUEST_COUNT + 1)) {
+      Iterator<CompletableFuture<ByteBuffer>> responses =
+          group.stream().map(this::readRange).toList().iterator();
+      for (ByteRange request : group) {
+        ByteBuffer bytes = Transfers.awaitResult(responses.next());
+        while (bytes.hasRemaining()) {
+          target.write(bytes, request.offset() + bytes.position());
+        }
+      }
+    }
   }
 
   private static ByteRange getFirstPart(ByteRange range) {

@@ -73,7 +73,7 @@ final class ChunkEncoder {
   /** Returns the size in memory of the pages, the dictionary and the entries not yet encoded. */
   long getBufferedByteCount() {
     return encodedByteCount
-        + buffer.getByteCount()
+        + buffer.getRetainedByteCount()
         + (dictionary == null ? 0 : dictionary.getByteCount());
   }
 

@@ -1,12 +1,12 @@
 package io.tablelog.parquet.write;
 
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.write.ChunkEncoder.WrittenChunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -92,7 +92,7 @@ public final class FileEncoder {
     }
   }
 
-  long getRowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 
@@ -102,7 +102,7 @@ public final class FileEncoder {
   }
 
   /** Returns the memory that {@link #spillRowGroup} releases. */
-  long getBufferedByteCount() {
+  public long getBufferedByteCount() {
     return bufferedByteCount;
   }
 
@@ -112,7 +112,7 @@ public final class FileEncoder {
   }
 
   /** Ends the current row group, and moves it to the temporary file. */
-  void spillRowGroup() throws IOException {
+  public void spillRowGroup() throws IOException {
     finishRowGroup();
     content.spillBytes();
   }
@@ -123,17 +123,15 @@ public final class FileEncoder {
     finishRowGroup();
     ByteArrayOutputStream tail = new ByteArrayOutputStream();
     writePageIndexes(tail);
-    int footerStart = tail.size();
-    Util.writeFileMetaData(
-        new FileMetaData(1, schema.getElements(), rowCount, rowGroups)
-            .setCreated_by(CREATED_BY)
-            .setColumn_orders(
-                Collections.nCopies(
-                    schema.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
-        tail);
-    tail.writeBytes(Ints.toByteArray(Integer.reverseBytes(tail.size() - footerStart)));
-    tail.writeBytes(MAGIC);
     content.appendBytes(tail.toByteArray());
+    content.appendBytes(
+        ParquetFooter.encodeFooter(
+            new FileMetaData(1, schema.getElements(), rowCount, rowGroups)
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(
+                    Collections.nCopies(
+                        schema.getLeaves().size(),
+                        ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))));
     return content;
   }
 

@@ -22,6 +22,7 @@ final class PageBuffer {
   private int[] repetitionLevels = {};
   private int[] definitionLevels = {};
   private int rowCount;
+  private long maxByteCount;
 
   PageBuffer(FileSchema.Leaf leaf) {
     this.leaf = leaf;
@@ -37,8 +38,13 @@ final class PageBuffer {
     return isTopLevel() ? values.getSize() : rowCount;
   }
 
-  long getByteCount() {
+  private long getByteCount() {
     return values.getByteCount() + (isTopLevel() ? 0 : 2L * Integer.BYTES * values.getSize());
+  }
+
+  /** Returns the size of the largest page so far, whose memory the next page reuses. */
+  long getRetainedByteCount() {
+    return Math.max(maxByteCount, getByteCount());
   }
 
   boolean isFull() {
@@ -79,6 +85,7 @@ final class PageBuffer {
   }
 
   void clearEntries() {
+    maxByteCount = getRetainedByteCount();
     values.clearValues();
     rowCount = 0;
   }

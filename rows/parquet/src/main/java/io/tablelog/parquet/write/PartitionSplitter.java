@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Groups the rows of a batch by partition, and keeps their order within each. */
-final class PartitionSplitter {
+public final class PartitionSplitter {
   private final List<Field> partitionFields;
   private final int[] columnIndexes;
 
@@ -19,22 +19,21 @@ final class PartitionSplitter {
    * Receives the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes.
    */
   @FunctionalInterface
-  interface RowSink {
+  public interface RowSink {
     void writeRows(
         Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end)
         throws IOException;
   }
 
-  PartitionSplitter(TableDefinition definition) {
+  public PartitionSplitter(TableDefinition definition) {
     this.partitionFields = definition.getPartitionFields();
     this.columnIndexes =
         partitionFields.stream().mapToInt(definition.getSchema().getFields()::indexOf).toArray();
   }
 
   /** Splits a batch that is not empty. */
-  void splitBatch(RowBatch batch, RowSink sink) throws IOException {
-    ScalarVector[] keys = new ScalarVector[columnIndexes.length];
-    Arrays.setAll(keys, index -> (ScalarVector) batch.getColumn(columnIndexes[index]));
+  public void splitBatch(RowBatch batch, RowSink sink) throws IOException {
+    ScalarVector[] keys = getKeys(batch);
     int rowCount = batch.getRowCount();
     int equalCount = keys.length == 0 ? rowCount : 1;
     while (equalCount < rowCount && haveEqualKeys(keys, 0, equalCount)) {
@@ -57,6 +56,18 @@ final class PartitionSplitter {
         sink.writeRows(createPartition(keys, first), batch, indexes, 0, count);
       }
     }
+  }
+
+  boolean isInSamePartition(RowBatch batch, int row, int otherRow) {
+    return haveEqualKeys(getKeys(batch), row, otherRow);
+  }
+
+  private ScalarVector[] getKeys(RowBatch batch) {
+    ScalarVector[] keys = new ScalarVector[columnIndexes.length];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = (ScalarVector) batch.getColumn(columnIndexes[index]);
+    }
+    return keys;
   }
 
   /** Returns for each row the index of the next row with the same key, or -1. */

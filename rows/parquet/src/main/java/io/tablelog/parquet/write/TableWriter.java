@@ -16,9 +16,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -45,6 +47,7 @@ public final class TableWriter implements AutoCloseable {
   private final PartitionSplitter splitter;
   private final RowBatch pendingRows;
   private final Map<Partition, FileEncoder> openFiles = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<Partition> partitions = new HashSet<>();
   private final Deque<CompletableFuture<Void>> uploads = new ArrayDeque<>();
   private final List<DataFile> finishedFiles = new ArrayList<>();
   private long bufferedByteCount;
@@ -84,8 +87,13 @@ public final class TableWriter implements AutoCloseable {
   public <T> void writeRow(T row, BiConsumer<RowBatch, T> appendRow) {
     appendRow.accept(pendingRows, row);
     int rowCount = pendingRows.getRowCount();
-    if (rowCount % SIZE_CHECK_ROW_COUNT == 0
-        && pendingRows.getByteCount() >= MAX_PENDING_BYTE_COUNT) {
+    // Among sorted rows, a new partition completes a file, whose upload can then start.
+    boolean completesFile =
+        options.maxOpenFileCount() == 1
+            && !splitter.isInSamePartition(pendingRows, 0, rowCount - 1);
+    if (completesFile
+        || (rowCount % SIZE_CHECK_ROW_COUNT == 0
+            && pendingRows.getByteCount() >= MAX_PENDING_BYTE_COUNT)) {
       flushPendingRows();
     }
   }
@@ -127,7 +135,13 @@ public final class TableWriter implements AutoCloseable {
     openFiles.clear();
   }
 
-  private void flushPendingRows() {
+  /** Returns the number of distinct partitions among the rows that are no longer pending. */
+  public int getPartitionCount() {
+    return partitions.size();
+  }
+
+  /** Assigns the rows that {@link #writeRow} has collected to their files. */
+  public void flushPendingRows() {
     encodeBatch(pendingRows);
     pendingRows.clearRows();
   }
@@ -148,6 +162,10 @@ public final class TableWriter implements AutoCloseable {
     for (int first = start, count; first < end; first += count) {
       FileEncoder file = openFiles.get(partition);
       if (file == null) {
+        if (openFiles.size() == options.maxOpenFileCount()) {
+          finishFile(openFiles.keySet().iterator().next());
+        }
+        partitions.add(partition);
         file = new FileEncoder(schema, options.temporaryDirectory());
         openFiles.put(partition, file);
       } else {

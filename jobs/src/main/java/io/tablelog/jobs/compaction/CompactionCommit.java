@@ -1,0 +1,217 @@
+package io.tablelog.jobs.compaction;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.TableProperties;
+import io.tablelog.jobs.FileGroups;
+import io.tablelog.parquet.copy.FileCopy;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Commits the copies of one compaction transaction. Rows that other jobs have deleted from the
+ * inputs meanwhile are deleted from the outputs too, by deletion vectors.
+ */
+final class CompactionCommit {
+  /**
+   * After this many refusals, groups that keep changing are given up, so that the others commit.
+   */
+  private static final int MAX_CATCH_UP_COUNT = 30;
+
+  private final Transaction transaction;
+  private final ObjectStore store;
+  private final TableReader reader;
+  private final Instant readTime;
+
+  /**
+   * A copy as of the transaction's read version.
+   *
+   * @param inputs those of the copy's inputs that are still live, with their current vectors
+   * @param outputs those of its outputs that still have a live row, with vectors for the others
+   */
+  private record Group(FileCopy copy, List<DataFile> inputs, List<DataFile> outputs) {}
+
+  /** The groups that were committed, and their version. */
+  record Result(
+      long version, List<FileCopy> copies, List<DataFile> removed, List<DataFile> added) {}
+
+  /**
+   * {@code readTime} must precede every commit after the version at which the inputs were copied.
+   */
+  CompactionCommit(
+      Transaction transaction, ObjectStore store, FileStores fileStores, Instant readTime) {
+    this.transaction = transaction;
+    this.store = store;
+    this.reader = new TableReader(transaction.getDefinition(), store, fileStores);
+    this.readTime = readTime;
+  }
+
+  /** Returns empty if concurrent changes have invalidated every copy. */
+  Optional<Result> commitCopies(List<FileCopy> copies) {
+    List<Group> groups =
+        copies.stream().map(copy -> new Group(copy, copy.inputs(), copy.outputs())).toList();
+    for (int refusalCount = 0; !groups.isEmpty(); refusalCount++) {
+      List<DataFile> inputs = groups.stream().flatMap(group -> group.inputs().stream()).toList();
+      List<DataFile> outputs = groups.stream().flatMap(group -> group.outputs().stream()).toList();
+      transaction.removeFiles(inputs);
+      transaction.addFiles(outputs);
+      try {
+        long version = transaction.commitWithoutBatchId().version();
+        return Optional.of(
+            new Result(version, groups.stream().map(Group::copy).toList(), inputs, outputs));
+      } catch (CommitConflictException e) {
+        if (transaction.advanceReadVersion().isEmpty()) {
+          throw e;
+        }
+        transaction.cancelRemovals(inputs);
+        transaction.cancelAdditions(outputs);
+        if (!reader.getDefinition().getSchema().equals(transaction.getDefinition().getSchema())) {
+          break;
+        }
+        groups =
+            updateGroups(
+                groups,
+                refusalCount < MAX_CATCH_UP_COUNT
+                    && TableProperties.allowsDeletionVectors(transaction.getDefinition()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<Group> updateGroups(List<Group> groups, boolean mayWriteVectors) {
+    List<Partition> partitions =
+        groups.stream().map(group -> group.inputs().get(0).getPartition()).toList();
+    Map<String, DataFile> liveFiles =
+        Maps.uniqueIndex(
+            transaction.scanFilesForCompaction(
+                FileGroups.coverPartitions(transaction.getDefinition(), partitions)),
+            DataFile::getPhysicalPath);
+    List<Group> updated = new ArrayList<>();
+    List<FileCopy> changedCopies = new ArrayList<>();
+    for (Group group : groups) {
+      if (listLiveInputs(group.copy(), liveFiles).equals(group.inputs())
+          && hasSameLineage(group.copy(), liveFiles)) {
+        updated.add(group);
+      } else if (mayWriteVectors
+          && group.inputs().stream().allMatch(DataFile::hasLineage)
+          && hasSameLineage(group.copy(), liveFiles)) {
+        changedCopies.add(group.copy());
+      }
+    }
+    Map<String, RoaringBitmap> livePositions = readChangedInputs(changedCopies, liveFiles);
+    DeletionVectorWriter vectors =
+        new DeletionVectorWriter(store, transaction.getFileAllocator()::allocateVectorPath);
+    for (FileCopy copy : changedCopies) {
+      findDeletedPositions(copy, livePositions)
+          .filter(deleted -> !isMostlyRemoved(copy, liveFiles))
+          .ifPresent(
+              deleted ->
+                  updated.add(
+                      new Group(
+                          copy,
+                          listLiveInputs(copy, liveFiles),
+                          maskOutputs(copy, deleted, vectors))));
+    }
+    Transfers.awaitResult(vectors.uploadVectors());
+    return updated;
+  }
+
+  private static List<DataFile> listLiveInputs(FileCopy copy, Map<String, DataFile> liveFiles) {
+    return copy.inputs().stream()
+        .flatMap(input -> Stream.ofNullable(liveFiles.get(input.getPhysicalPath())))
+        .toList();
+  }
+
+  /** An upgrade or a restore may have given an input other row ids than its copy has. */
+  private static boolean hasSameLineage(FileCopy copy, Map<String, DataFile> liveFiles) {
+    return copy.inputs().stream()
+        .allMatch(
+            input ->
+                input
+                    .getAttributes()
+                    .firstRowId()
+                    .equals(
+                        liveFiles
+                            .getOrDefault(input.getPhysicalPath(), input)
+                            .getAttributes()
+                            .firstRowId()));
+  }
+
+  /** Such a copy, which usually lost to another compaction, would be mostly deleted rows. */
+  private static boolean isMostlyRemoved(FileCopy copy, Map<String, DataFile> liveFiles) {
+    return 2 * FileGroups.sumByteCounts(listLiveInputs(copy, liveFiles))
+        <= FileGroups.sumByteCounts(copy.inputs());
+  }
+
+  /** Returns the live positions, by path, of each input that has another vector or was removed. */
+  private Map<String, RoaringBitmap> readChangedInputs(
+      List<FileCopy> copies, Map<String, DataFile> liveFiles) {
+    Map<String, RoaringBitmap> livePositions = new HashMap<>();
+    List<DataFile> changedFiles = new ArrayList<>();
+    for (DataFile input : copies.stream().flatMap(copy -> copy.inputs().stream()).toList()) {
+      DataFile current = liveFiles.get(input.getPhysicalPath());
+      if (current == null) {
+        livePositions.put(input.getPhysicalPath(), new RoaringBitmap());
+      } else if (!current.equals(input)) {
+        changedFiles.add(current);
+      }
+    }
+    Streams.forEachPair(
+        changedFiles.stream(),
+        Transfers.awaitResult(reader.getVectorReader().readVectors(changedFiles)).stream(),
+        (file, deleted) ->
+            livePositions.put(file.getPhysicalPath(), TableReader.getLivePositions(file, deleted)));
+    return livePositions;
+  }
+
+  /**
+   * Returns the copied rows of each input that are deleted, or empty if a restore revived others.
+   */
+  private static Optional<List<RoaringBitmap>> findDeletedPositions(
+      FileCopy copy, Map<String, RoaringBitmap> livePositions) {
+    List<RoaringBitmap> deleted = new ArrayList<>();
+    for (int index = 0; index < copy.inputs().size(); index++) {
+      RoaringBitmap copied = copy.copiedPositions().get(index);
+      RoaringBitmap live =
+          livePositions.getOrDefault(copy.inputs().get(index).getPhysicalPath(), copied);
+      if (!RoaringBitmap.andNot(live, copied).isEmpty()) {
+        return Optional.empty();
+      }
+      deleted.add(RoaringBitmap.andNot(copied, live));
+    }
+    return Optional.of(deleted);
+  }
+
+  private List<DataFile> maskOutputs(
+      FileCopy copy, List<RoaringBitmap> deletedPositions, DeletionVectorWriter vectors) {
+    List<DataFile> outputs = new ArrayList<>();
+    Streams.forEachPair(
+        copy.outputs().stream(),
+        copy.translatePositions(deletedPositions, reader).stream(),
+        (output, deleted) -> {
+          if (deleted.isEmpty()) {
+            outputs.add(output);
+          } else if (deleted.getLongCardinality() < output.getPhysicalRowCount()) {
+            outputs.add(
+                output.withDeletionVector(
+                    vectors.addVector(output, deleted, readTime.toEpochMilli())));
+          }
+        });
+    return outputs;
+  }
+}

@@ -1,0 +1,100 @@
+package io.tablelog.parquet.copy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.read.DataFileReader;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.ObjectStore;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Copies rows of one partition to new files, in bounded memory. Thread-safe. Each row keeps its id
+ * and the version of its last update.
+ */
+public final class FileCopier {
+  private final TableReader reader;
+  private final ObjectStore store;
+  private final Supplier<String> allocatePath;
+  private final WriterOptions options;
+
+  /** Creates a copier to a table's {@code store}. It writes lineage if an input has any. */
+  public FileCopier(
+      TableReader reader, ObjectStore store, Supplier<String> allocatePath, WriterOptions options) {
+    this.reader = reader;
+    this.store = store;
+    this.allocatePath = allocatePath;
+    this.options = options;
+  }
+
+  /**
+   * Copies the live rows, in the order of {@code sortColumns} with nulls last, and otherwise of the
+   * inputs.
+   */
+  public FileCopy copyLiveRows(List<DataFile> inputs, List<String> sortColumns) {
+    List<RoaringBitmap> deleted =
+        Transfers.awaitResult(reader.getVectorReader().readVectors(inputs));
+    return copyRows(
+        inputs,
+        Streams.zip(inputs.stream(), deleted.stream(), TableReader::getLivePositions).toList(),
+        sortColumns);
+  }
+
+  /** Copies the rows at each input's {@code positions}, deleted or not, in their order. */
+  public FileCopy copyRows(List<DataFile> inputs, List<RoaringBitmap> positions) {
+    return copyRows(inputs, positions, List.of());
+  }
+
+  private FileCopy copyRows(
+      List<DataFile> inputs, List<RoaringBitmap> positions, List<String> sortColumns) {
+    Map<DataFile, RoaringBitmap> positionsByFile = new HashMap<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      DataFile input = inputs.get(index);
+      checkArgument(
+          input.isInPartition(inputs.get(0).getPartition()),
+          "%s and %s are in different partitions",
+          inputs.get(0),
+          input);
+      positionsByFile.put(input, positions.get(index));
+    }
+    boolean hasLineage = inputs.stream().anyMatch(DataFile::hasLineage);
+    try (TableWriter writer =
+        new TableWriter(
+            reader.getDefinition(), store, allocatePath, options.withLineage(hasLineage))) {
+      Iterator<DataFileReader> files =
+          reader.openFiles(
+              inputs, writer.getColumns(), file -> requireNonNull(positionsByFile.get(file)));
+      if (sortColumns.isEmpty()) {
+        transferBatches(files, writer::writeBatch);
+      } else {
+        try (ExternalSorter sorter =
+            new ExternalSorter(reader, writer.getColumns(), sortColumns, options)) {
+          transferBatches(files, sorter::addBatch);
+          sorter.writeSortedRows(writer::writeBatch);
+        }
+      }
+      return new FileCopy(inputs, positions, writer.finishFiles(), !sortColumns.isEmpty());
+    }
+  }
+
+  private static void transferBatches(Iterator<DataFileReader> files, Consumer<RowBatch> sink) {
+    while (files.hasNext()) {
+      DataFileReader file = files.next();
+      for (RowBatch batch = file.readBatch(); batch != null; batch = file.readBatch()) {
+        sink.accept(batch);
+      }
+    }
+  }
+}
