@@ -18,6 +18,7 @@ import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.RunSummary;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +32,8 @@ record CleanupRules(
   void checkFiles() {
     Map<String, Long> lastVersionByPath = new HashMap<>();
     for (LogEntry entry : summary.log()) {
-      entry.removed().forEach(file -> lastVersionByPath.put(file.path(), entry.version() - 1));
-      entry.added().forEach(file -> lastVersionByPath.put(file.path(), model.getHeadVersion()));
+      listPaths(entry.removed()).forEach(path -> lastVersionByPath.put(path, entry.version() - 1));
+      listPaths(entry.added()).forEach(path -> lastVersionByPath.put(path, model.getHeadVersion()));
     }
     Set<String> dataKeys = new HashSet<>(summary.dataKeys());
     lastVersionByPath.forEach(
@@ -68,17 +69,14 @@ record CleanupRules(
     if (call.request() instanceof CommitFiles commit
         && commit.readSet() != null
         && model.hasVersion(commit.readSet().version())) {
-      for (FileRef file :
-          model
-              .getVersion(commit.readSet().version())
-              .files()
-              .getElements(Request.ALL_PARTITIONS)) {
-        long deletionNanos = summary.deletionNanos().getOrDefault(file.path(), Long.MAX_VALUE);
+      Version pinned = model.getVersion(commit.readSet().version());
+      for (String path : listPaths(pinned.files().getElements(Request.ALL_PARTITIONS))) {
+        long deletionNanos = summary.deletionNanos().getOrDefault(path, Long.MAX_VALUE);
         violations.checkRule(
             Rule.PINNED_FILE,
             deletionNanos > call.startNanos() - CLOCK_TOLERANCE_NANOS,
             "A file of an open transaction's read version was deleted",
-            file,
+            path,
             deletionNanos,
             call);
       }
@@ -115,6 +113,10 @@ record CleanupRules(
           "The transaction's lease closed before its timeout",
           call);
     }
+  }
+
+  private static List<String> listPaths(List<FileRef> files) {
+    return files.stream().flatMap(file -> file.listPaths().stream()).toList();
   }
 
   private boolean outlastsLease(Call call) {

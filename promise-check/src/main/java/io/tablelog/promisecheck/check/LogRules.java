@@ -4,6 +4,7 @@ import io.tablelog.promisecheck.check.TableModel.Version;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.Digest;
+import io.tablelog.promisecheck.history.FileRef;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.CommitFiles;
@@ -11,6 +12,7 @@ import io.tablelog.promisecheck.history.Request.ReadSet;
 import io.tablelog.promisecheck.history.Request.Restore;
 import io.tablelog.promisecheck.history.Row;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks each log entry against the requests and against the version before it. */
 record LogRules(TableModel model, ObservedVersions observed, Violations violations) {
@@ -30,12 +32,7 @@ record LogRules(TableModel model, ObservedVersions observed, Violations violatio
         first,
         entry);
     if (entry.kind() != LogEntry.Kind.RESTORE) {
-      violations.checkRule(
-          Rule.VALID_LOG,
-          entry.added().stream()
-              .allMatch(file -> model.findEntry(file).orElseThrow().equals(entry)),
-          "A path is added twice",
-          entry);
+      entry.added().forEach(file -> checkAddition(entry, file));
     }
     if (entry.kind() == LogEntry.Kind.WRITE || entry.kind() == LogEntry.Kind.RESTORE) {
       violations.checkRule(
@@ -46,6 +43,24 @@ record LogRules(TableModel model, ObservedVersions observed, Violations violatio
     }
     if (!version.origins().isEmpty()) {
       checkOrigins(version, previous);
+    }
+  }
+
+  private void checkAddition(LogEntry entry, FileRef file) {
+    Optional<FileRef> replaced =
+        entry.removed().stream().filter(removed -> removed.path().equals(file.path())).findAny();
+    if (replaced.isPresent()) {
+      violations.checkRule(
+          Rule.VALID_LOG,
+          file.deletedRowCount() >= replaced.get().deletedRowCount(),
+          "A deletion vector shrinks",
+          entry);
+    } else {
+      violations.checkRule(
+          Rule.VALID_LOG,
+          model.findEntry(file).orElseThrow().equals(entry),
+          "A path is added twice",
+          entry);
     }
   }
 

@@ -45,7 +45,7 @@ final class TableModel {
   private final ListMultimap<FileRef, Call> fileCommits = ArrayListMultimap.create();
   private final ListMultimap<String, Call> jobs = ArrayListMultimap.create();
   private final Map<String, LogEntry> entriesByBatch = new HashMap<>();
-  private final Map<FileRef, LogEntry> entriesByAddedFile = new HashMap<>();
+  private final Map<String, LogEntry> entriesByAddedPath = new HashMap<>();
 
   /** Requires that the log's versions are 1, 2, 3 and so on. */
   TableModel(History history) {
@@ -89,9 +89,9 @@ final class TableModel {
     return Optional.ofNullable(entriesByBatch.get(batch.getKey()));
   }
 
-  /** Returns the first entry that adds {@code file}. */
+  /** Returns the first entry that adds the path of {@code file}. */
   Optional<LogEntry> findEntry(FileRef file) {
-    return Optional.ofNullable(entriesByAddedFile.get(file));
+    return Optional.ofNullable(entriesByAddedPath.get(file.path()));
   }
 
   static List<Row> selectRows(PartitionedBag<Row> rows, RowRange range) {
@@ -102,7 +102,7 @@ final class TableModel {
     Version previous = getVersion(getHeadVersion());
     List<Call> origins = findOrigins(entry);
     entriesByBatch.putIfAbsent(entry.batch().getKey(), entry);
-    entry.added().forEach(file -> entriesByAddedFile.putIfAbsent(file, entry));
+    entry.added().forEach(file -> entriesByAddedPath.putIfAbsent(file.path(), entry));
     long earliestStartNanos =
         origins.stream().mapToLong(Call::startNanos).min().orElse(Long.MIN_VALUE);
     versions.add(

@@ -14,6 +14,7 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.SchemaChangedException;
@@ -57,7 +58,11 @@ public final class Conversions {
 
   static FileRef toFileRef(DataFile file) {
     Value partition = Objects.requireNonNull(file.getPartition().getValue(0));
-    return new FileRef(Math.toIntExact(partition.toLong()), file.getPath());
+    return new FileRef(
+        Math.toIntExact(partition.toLong()),
+        file.getPhysicalPath(),
+        file.findDeletionVector().map(DeletionVector::path).orElse(""),
+        file.getDeletedRowCount());
   }
 
   static BatchId toBatchId(Batch batch) {

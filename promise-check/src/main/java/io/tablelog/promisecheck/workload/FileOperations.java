@@ -94,6 +94,7 @@ record FileOperations(Session session, ParquetFiles parquetFiles) {
     try (Transaction transaction = session.table.beginTransaction()) {
       Draft draft = createDraft(random, transaction, range, targetPartition, beginNanos);
       Thread.sleep(delayMillis);
+      transaction.requestHold(Duration.ofSeconds(random.nextInt(2)));
       boolean advances = random.nextInt(4) == 0;
       for (int attempt = 1; ; attempt++) {
         if (advances && random.nextBoolean()) {

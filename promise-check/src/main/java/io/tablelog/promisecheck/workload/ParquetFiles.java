@@ -3,6 +3,7 @@ package io.tablelog.promisecheck.workload;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.promisecheck.history.Row;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
@@ -22,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Writes and reads data files with a DuckDB of its own, as a user of the file-level API would. */
 final class ParquetFiles implements AutoCloseable {
@@ -69,10 +71,12 @@ final class ParquetFiles implements AutoCloseable {
       for (DataFile file : files) {
         Path localFile = createLocalPath();
         localFiles.add(localFile);
-        downloads.add(store.downloadFile(file.getPath(), localFile));
+        downloads.add(store.downloadFile(file.getPhysicalPath(), localFile));
       }
       awaitTransfer(CompletableFuture.allOf(downloads.toArray(CompletableFuture<?>[]::new)));
-      return files.isEmpty() ? List.of() : selectRows(localFiles);
+      List<RoaringBitmap> deletedPositions =
+          awaitTransfer(new DeletionVectorReader(store).readVectors(files));
+      return files.isEmpty() ? List.of() : selectRows(localFiles, deletedPositions);
     } finally {
       for (Path localFile : localFiles) {
         Files.deleteIfExists(localFile);
@@ -98,15 +102,18 @@ final class ParquetFiles implements AutoCloseable {
     }
   }
 
-  private synchronized List<Row> selectRows(List<Path> localFiles) throws SQLException {
+  private synchronized List<Row> selectRows(
+      List<Path> localFiles, List<RoaringBitmap> deletedPositions) throws SQLException {
     List<Row> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet result =
             statement.executeQuery(
-                "SELECT part, id, val FROM read_parquet(%s)"
+                "SELECT part, id, val, file_index, file_row_number FROM read_parquet(%s)"
                     .formatted(localFiles.stream().map(ParquetFiles::quotePath).toList()))) {
       while (result.next()) {
-        rows.add(new Row(result.getInt(1), result.getLong(2), result.getLong(3)));
+        if (!deletedPositions.get(result.getInt(4)).contains(result.getInt(5))) {
+          rows.add(new Row(result.getInt(1), result.getLong(2), result.getLong(3)));
+        }
       }
     }
     return rows;
@@ -120,9 +127,9 @@ final class ParquetFiles implements AutoCloseable {
     return "'" + path.toString().replace("'", "''") + "'";
   }
 
-  private static void awaitTransfer(CompletableFuture<Void> transfer) {
+  private static <T> T awaitTransfer(CompletableFuture<T> transfer) {
     try {
-      transfer.join();
+      return transfer.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof StorageException cause ? cause : e;
     }

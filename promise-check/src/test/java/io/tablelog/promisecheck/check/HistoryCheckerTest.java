@@ -48,6 +48,7 @@ class HistoryCheckerTest {
 
   private static final Batch NEW_BATCH = new Batch("job", 9, "");
   private static final FileRef NEW_FILE = new FileRef(0, "data/new");
+  private static final FileRef MASKED_FILE = new FileRef(0, FILE_C.path(), "data/vector", 2);
   private static final CommitFiles NEW_APPEND = createAppend(NEW_BATCH, NEW_FILE, ROW_A);
   private static final List<Anomaly> ANOMALIES =
       List.of(
@@ -66,6 +67,27 @@ class HistoryCheckerTest {
                   history.log.add(
                       new LogEntry(
                           7, LogEntry.Kind.COMPACTION, NEW_BATCH, List.of(FILE_C), List.of()))),
+          new Anomaly(
+              "a deletion vector that shrinks",
+              Rule.VALID_LOG,
+              history -> {
+                history.dataKeys.add(MASKED_FILE.vectorPath());
+                addVector(history);
+                history.addCommit(
+                    71,
+                    new Merge(new Batch("job", 10, ""), List.of()),
+                    List.of(new FileRef(0, FILE_C.path(), MASKED_FILE.vectorPath(), 1)),
+                    List.of(MASKED_FILE));
+              }),
+          new Anomaly("a lost deletion vector", Rule.RETAINED_FILE, HistoryCheckerTest::addVector),
+          new Anomaly(
+              "a file that is deleted with its old vector",
+              Rule.RETAINED_FILE,
+              history -> {
+                addVector(history);
+                history.dataKeys.add(MASKED_FILE.vectorPath());
+                history.deletionNanos.put(FILE_C.path(), toNanos(80));
+              }),
           new Anomaly(
               "a deleted log object",
               Rule.VALID_LOG,
@@ -340,6 +362,10 @@ class HistoryCheckerTest {
   @Test
   void hasAnomalyForEachRule() {
     assertThat(ANOMALIES).extracting(Anomaly::expectedRule).containsOnly(Rule.values());
+  }
+
+  private static void addVector(ExampleHistory history) {
+    history.addCommit(70, new Merge(NEW_BATCH, List.of()), List.of(MASKED_FILE), List.of(FILE_C));
   }
 
   private static CommitFiles createTransaction(int targetPartition, ReadSet readSet) {
