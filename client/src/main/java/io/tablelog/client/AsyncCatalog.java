@@ -3,7 +3,6 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.primitives.Ints;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
@@ -16,8 +15,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
-import io.tablelog.core.routing.ReadWindows;
-import io.tablelog.core.routing.RetryingTableService;
+import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
@@ -30,7 +28,6 @@ import io.tablelog.storage.StorageException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * The non-blocking form of {@link Catalog}, whose methods state the contracts. It has no threads,
@@ -40,47 +37,38 @@ public final class AsyncCatalog {
   private static final long PART_CACHE_BYTE_COUNT = 32 << 20;
   private static final int LIST_CONCURRENCY = 32;
 
-  /** A waiting read holds about 1 KiB, so a catalog's take at most an eighth of the heap. */
-  private static final int MAX_WAITING_READ_COUNT =
-      Ints.saturatedCast(Runtime.getRuntime().maxMemory() / (8 << 10));
-
   private final Scheduler scheduler;
   private final ObjectStore warehouse;
-  private final Supplier<TableService> services;
+  private final ServerRouter router;
   private final ClientSettings settings;
   private final LeaseManager leases;
   private final PartCache partCache;
-  private final ReadWindows readWindows;
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
   public AsyncCatalog(
       Scheduler scheduler, ObjectStore warehouse, TableService service, ClientSettings settings) {
-    this(scheduler, warehouse, () -> service, settings);
+    this(scheduler, warehouse, ServerRouter.createDirect(scheduler, service), settings);
   }
 
-  /** Creates a catalog that takes one service from {@code services} for each table handle. */
+  /** Creates a catalog whose requests pass through {@code router}. */
   public AsyncCatalog(
-      Scheduler scheduler,
-      ObjectStore warehouse,
-      Supplier<TableService> services,
-      ClientSettings settings) {
-    this(scheduler, warehouse, services, settings, new PartCache(PART_CACHE_BYTE_COUNT));
+      Scheduler scheduler, ObjectStore warehouse, ServerRouter router, ClientSettings settings) {
+    this(scheduler, warehouse, router, settings, new PartCache(PART_CACHE_BYTE_COUNT));
   }
 
   /** Creates a catalog whose staged file lists use {@code partCache} and its part size. */
   public AsyncCatalog(
       Scheduler scheduler,
       ObjectStore warehouse,
-      Supplier<TableService> services,
+      ServerRouter router,
       ClientSettings settings,
       PartCache partCache) {
     this.partCache = partCache;
     this.scheduler = scheduler;
     this.warehouse = new HedgingObjectStore(warehouse, scheduler);
-    this.services = services;
+    this.router = router;
     this.settings = settings;
-    this.readWindows =
-        new ReadWindows(scheduler, settings.requestTimeout(), MAX_WAITING_READ_COUNT);
+
     this.leases = new LeaseManager(settings.owner(), settings.holder());
   }
 
@@ -116,7 +104,7 @@ public final class AsyncCatalog {
 
   /** Loads a handle whose renewals and retries are timed by {@code handleScheduler}. */
   public CompletableFuture<AsyncTable> loadTable(String name, Scheduler handleScheduler) {
-    HandleService service = createService(name, handleScheduler);
+    TableService service = createService(handleScheduler);
     return readHead(service, name)
         .thenApply(
             head -> {
@@ -155,7 +143,7 @@ public final class AsyncCatalog {
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
   public CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
     String name = engine.getName();
-    TableService service = createService(name, scheduler);
+    TableService service = createService(scheduler);
     return Failures.callTranslated(
         () ->
             readHead(service, name)
@@ -189,7 +177,7 @@ public final class AsyncCatalog {
             directories,
             LIST_CONCURRENCY,
             name ->
-                readHead(createService(name, scheduler), name)
+                readHead(createService(scheduler), name)
                     .thenApply(
                         head -> {
                           checkArgument(
@@ -226,7 +214,7 @@ public final class AsyncCatalog {
   private CompletableFuture<Void> checkAuthentication() {
     return Futures.recoverFailure(
         Failures.callTranslated(
-                () -> createService("", scheduler).readSnapshot(ReadRequest.getDefaultInstance()))
+                () -> createService(scheduler).readSnapshot(ReadRequest.getDefaultInstance()))
             .thenAccept(unused -> {}),
         IllegalArgumentException.class,
         invalidName -> completedFuture(null));
@@ -237,7 +225,7 @@ public final class AsyncCatalog {
       return completedFuture(Optional.empty());
     }
     return Futures.recoverFailure(
-        readHead(createService(name, scheduler), name)
+        readHead(createService(scheduler), name)
             .thenApply(head -> head.getExists() ? Optional.of(name) : Optional.empty()),
         PermissionDeniedException.class,
         denied -> completedFuture(Optional.empty()));
@@ -261,15 +249,11 @@ public final class AsyncCatalog {
   }
 
   private TableCreator createCreator(String name) {
-    return new TableCreator(this, scheduler, createService(name, scheduler), name);
+    return new TableCreator(this, scheduler, createService(scheduler), name);
   }
 
-  private HandleService createService(String name, Scheduler handleScheduler) {
-    TableService service = services.get();
-    return new HandleService(
-        new RetryingTableService(
-            service, handleScheduler, settings.requestTimeout(), this::describeDelay),
-        readWindows.getWindow(name, service));
+  private TableService createService(Scheduler handleScheduler) {
+    return router.createService(handleScheduler, settings.requestTimeout(), this::describeDelay);
   }
 
   private String describeDelay() {
@@ -285,7 +269,7 @@ public final class AsyncCatalog {
 
   TableSession createSession(
       LeaseTarget target,
-      HandleService service,
+      TableService service,
       long version,
       long definitionVersion,
       TableDefinition definition) {

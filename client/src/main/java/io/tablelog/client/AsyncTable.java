@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -32,11 +33,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
  * The non-blocking form of {@link Table}, whose methods state the contracts. Futures fail with the
- * exceptions that those methods throw, and their callbacks must not block.
+ * exceptions that those methods throw. A callback that blocks delays no other call.
  */
 public final class AsyncTable {
   /** Longer lists are staged under a lease when {@link #commitFiles} commits them. */
@@ -268,7 +270,14 @@ public final class AsyncTable {
   }
 
   private CompletableFuture<PendingCommit> beginBlindCommit(String operation) {
-    return Failures.callTranslated(appendLease::acquireLease)
+    CompletableFuture<HeldLease> acquired = Failures.callTranslated(appendLease::acquireLease);
+    // Callers that wait for one lease would otherwise run their callbacks in one thread, in turn.
+    Executor executor =
+        acquired.isDone()
+            ? MoreExecutors.directExecutor()
+            : session.getScheduler().getCommitCallbackExecutor();
+    return acquired
+        .whenCompleteAsync((lease, failure) -> {}, executor)
         .thenApply(lease -> new PendingCommit(session, lease, operation));
   }
 

@@ -3,13 +3,13 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.routing.RoutingSettings;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
-import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link Catalog}. Only the warehouse, or an object store, is required. */
@@ -167,21 +166,23 @@ public final class CatalogBuilder {
       connections.put(
           server,
           new GrpcConnection(
-              server, Wire.identifyWarehouse(store), getSecurity(), clientScheduler));
+              server,
+              Wire.identifyWarehouse(store),
+              getSecurity(),
+              MoreExecutors.directExecutor()));
     }
 
     boolean ownsStore = objectStore == null;
-    LocalEngines engines = new LocalEngines(store, clientScheduler);
-    Supplier<TableService> services =
+    LocalEngines engines = new LocalEngines(store, clientScheduler, !servers.isEmpty());
+    ServerRouter router =
         connections.isEmpty()
-            ? engines::getPool
+            ? ServerRouter.createDirect(clientScheduler, engines)
             : createRouter(
-                    clientScheduler,
-                    connections,
-                    new FallbackService(engines, holder.getTokenFingerprint()))
-                ::createService;
+                clientScheduler,
+                connections,
+                new FallbackService(engines, holder.getTokenFingerprint()));
     return new Catalog(
-        new AsyncCatalog(clientScheduler, store, services, settings),
+        new AsyncCatalog(clientScheduler, store, router, settings),
         engines,
         environment,
         () -> {
@@ -201,7 +202,7 @@ public final class CatalogBuilder {
     return new ServerRouter(
         clientScheduler,
         Maps.transformValues(connections, fallback::observeConnection),
-        directFallback ? () -> fallback : null,
+        directFallback ? fallback : null,
         routing);
   }
 

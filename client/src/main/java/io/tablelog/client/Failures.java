@@ -38,7 +38,7 @@ final class Failures {
         case VERSION_UNAVAILABLE -> new VersionUnavailableException(message);
         case OVERLOADED, STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE ->
             new TableUnavailableException(message, failure);
-        case INTERNAL -> new TablelogException(message, failure);
+        case CANCELLED, INTERNAL -> new TablelogException(message, failure);
       };
     }
     return failure instanceof TablelogException

@@ -1,22 +1,19 @@
 package io.tablelog.client;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.tablelog.core.message.CallerRights;
-import io.tablelog.core.message.ChangesRequest;
-import io.tablelog.core.message.ChangesResponse;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
-import io.tablelog.core.message.ConflictResponse;
-import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
-import io.tablelog.core.service.Right;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,33 +38,7 @@ final class FallbackService implements TableService {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-    return serveRequest(
-        request.getTable(),
-        Right.getRequiredRight(request),
-        known -> engines.getPool().submitCommit(known.authorizeRequest(request)));
-  }
-
-  @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return serveRequest(
-        request.getTable(), Right.WRITE, known -> engines.getPool().checkConflicts(request));
-  }
-
-  @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-    return serveRequest(
-        request.getTable(), Right.READ, known -> engines.getPool().readSnapshot(request));
-  }
-
-  @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return serveRequest(
-        request.getTable(), Right.READ, known -> engines.getPool().readChanges(request));
-  }
-
-  private <T> CompletableFuture<T> serveRequest(
-      String table, Right right, Function<Caller, CompletableFuture<T>> call) {
+  public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
     Caller known = caller;
     return Futures.callOperation(
         () -> {
@@ -75,14 +46,23 @@ final class FallbackService implements TableService {
             throw new ServiceException(
                 ServiceException.Code.SERVER_UNAVAILABLE,
                 "No server is reachable, and none has confirmed this client's rights on table "
-                    + table);
+                    + request.getTable());
           }
-          known.checkRight(table, right);
-          return call.apply(known);
+          known.checkRight(request.getTable(), request.getRequiredRight());
+          // This process may lack a storage permission that the servers have, and then waits for
+          // them.
+          return Futures.recoverFailure(
+              engines.sendRequest(request.editCommit(known::authorizeRequest), context),
+              ServiceException.class,
+              failure ->
+                  failedFuture(
+                      failure.isStorageRefusal()
+                          ? failure.withCode(ServiceException.Code.STORAGE_UNAVAILABLE)
+                          : failure));
         });
   }
 
-  private ReadResponse recordRights(ReadResponse response) {
+  private void recordRights(ReadResponse response) {
     if (response.hasCallerRights()) {
       CallerRights rights = response.getCallerRights();
       caller =
@@ -92,7 +72,6 @@ final class FallbackService implements TableService {
                   .putPrincipalsByFingerprint(tokenFingerprint, rights.getPrincipal())
                   .build());
     }
-    return response;
   }
 
   private void recordFailure(Throwable failure) {
@@ -111,38 +90,22 @@ final class FallbackService implements TableService {
     }
 
     @Override
-    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-      return observeFailure(connection.submitCommit(request));
+    public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+      return connection
+          .sendRequest(request, context)
+          .whenComplete(
+              (response, failure) -> {
+                if (failure != null) {
+                  recordFailure(failure);
+                } else if (response instanceof ReadResponse read) {
+                  recordRights(read);
+                }
+              });
     }
 
     @Override
-    public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-      return observeFailure(connection.checkConflicts(request));
-    }
-
-    @Override
-    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-      return observeFailure(connection.readSnapshot(request))
-          .thenApply(FallbackService.this::recordRights);
-    }
-
-    @Override
-    public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-      return observeFailure(connection.readChanges(request));
-    }
-
-    @Override
-    public CompletableFuture<Void> pingServer() {
-      return connection.pingServer();
-    }
-
-    private <T> CompletableFuture<T> observeFailure(CompletableFuture<T> response) {
-      return response.whenComplete(
-          (unused, failure) -> {
-            if (failure != null) {
-              recordFailure(failure);
-            }
-          });
+    public CompletableFuture<Void> pingServer(Duration timeout) {
+      return connection.pingServer(timeout);
     }
   }
 }

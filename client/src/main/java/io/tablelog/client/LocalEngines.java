@@ -5,30 +5,48 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
+import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The engines that this process runs itself. A client of servers rarely needs them. */
-final class LocalEngines {
+final class LocalEngines implements TableService {
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A checkpoint loads much of the index, so a client leaves it to servers that return soon. */
+  private static final int FALLBACK_CHECKPOINT_FACTOR = 4;
+
   private final ObjectStore warehouse;
+  private final EngineSettings settings;
   private final Scheduler scheduler;
   private @Nullable EnginePool pool;
   private boolean closed;
 
-  LocalEngines(ObjectStore warehouse, Scheduler scheduler) {
+  LocalEngines(ObjectStore warehouse, Scheduler scheduler, boolean hasServers) {
     this.warehouse = warehouse;
     this.scheduler = scheduler;
+    EngineSettings defaults = EngineSettings.createDefault();
+    int factor = hasServers ? FALLBACK_CHECKPOINT_FACTOR : 1;
+    this.settings =
+        defaults.withCheckpointInterval(
+            factor * defaults.checkpointObjectCount(), factor * defaults.checkpointByteCount());
+  }
+
+  @Override
+  public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+    return Futures.callOperation(() -> getPool().sendRequest(request, context));
   }
 
   synchronized EnginePool getPool() {
     checkState(!closed, "The catalog is closed");
     if (pool == null) {
-      pool = new EnginePool(warehouse, scheduler, EngineSettings.createDefault());
+      pool = new EnginePool(warehouse, scheduler, settings);
     }
     return pool;
   }

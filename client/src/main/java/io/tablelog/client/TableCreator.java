@@ -11,6 +11,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** Creates the table of one name, after checking that its name and its location are free. */
-record TableCreator(AsyncCatalog catalog, Scheduler scheduler, HandleService service, String name) {
+record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService service, String name) {
   /** The keys that the protocol allows to be stale or wrong, and so to exist without a log. */
   private static final Pattern HINT_KEY =
       Pattern.compile("create_probe|log_(hint|yield|pack_\\d+)");

@@ -23,6 +23,8 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +47,8 @@ final class TableSession {
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
 
   /**
-   * From this repetition of a head read on, the handle's new head reads and commits wait for it.
+   * From this repetition of a head read on, the handle's new head reads wait for it, and its
+   * commits no longer invalidate it.
    */
   private static final int PRIORITY_REPETITION_NUMBER = 3;
 
@@ -54,15 +57,16 @@ final class TableSession {
   private record Described(ReadResponse response, TableDefinition definition) {}
 
   private final LeaseTarget target;
-  private final HandleService service;
+  private final TableService service;
   private final HeadReadGate headReads;
   private final PartStore parts;
   private final AtomicLong highestVersion;
+  private final AtomicLong highestReadVersion = new AtomicLong();
   private final AtomicReference<KnownDefinition> known;
 
   TableSession(
       LeaseTarget target,
-      HandleService service,
+      TableService service,
       PartStore parts,
       long version,
       long definitionVersion,
@@ -186,7 +190,7 @@ final class TableSession {
 
   /** Fails with the public exceptions of a commit. */
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
-    return Futures.callOperation(() -> headReads.startCall(() -> service.submitCommit(request)))
+    return Futures.callOperation(() -> service.submitCommit(request))
         .thenApply(RefusalException::requireAccepted)
         .thenCompose(accepted -> recordCommit(request.getRecord().getEntry(), accepted))
         .exceptionally(
@@ -196,7 +200,7 @@ final class TableSession {
   }
 
   private CompletableFuture<Committed> recordCommit(Entry entry, Accepted accepted) {
-    recordVersion(accepted.getVersion());
+    highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
     return accepted.getDuplicate()
         ? BatchHistory.confirmDuplicate(
             service,
@@ -207,8 +211,9 @@ final class TableSession {
         : completedFuture(new Committed(accepted.getVersion(), false));
   }
 
-  /** Makes later head reads return at least the committed {@code version}. */
+  /** Makes later head reads return at least {@code version}, which a read has delivered. */
   void recordVersion(long version) {
+    highestReadVersion.accumulateAndGet(version, Math::max);
     highestVersion.accumulateAndGet(version, Math::max);
   }
 
@@ -262,7 +267,9 @@ final class TableSession {
             .build();
     boolean isStarted = repetitionNumber > 0 || !request.getResumeToken().isEmpty();
     return Failures.callTranslated(
-            () -> isStarted ? service.continueRead(request) : service.readSnapshot(request))
+            () ->
+                service.sendRequest(
+                    new TableRequest.SnapshotRead(request, isStarted), RequestContext.NONE))
         .thenCompose(
             response -> {
               long version = response.getVersion();
@@ -274,7 +281,13 @@ final class TableSession {
                     version,
                     request.getMinimumVersion());
               }
-              if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
+              long seenVersion = highestVersion.getAndAccumulate(version, Math::max);
+              long readVersion = highestReadVersion.getAndAccumulate(version, Math::max);
+              if (selectsHead
+                  && version
+                      < (repetitionNumber < PRIORITY_REPETITION_NUMBER
+                          ? seenVersion
+                          : readVersion)) {
                 return repeatRead(request, repetitionNumber + 1);
               }
               checkIncarnation(response);

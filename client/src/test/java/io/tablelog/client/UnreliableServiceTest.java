@@ -21,14 +21,17 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
-import io.tablelog.core.service.TableService;
+import io.tablelog.core.service.TableBackend;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -127,7 +130,7 @@ class UnreliableServiceTest extends DirectModeFixture {
   }
 
   @Test
-  void delaysNewCommitsForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
+  void delaysNoCommitForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
     DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
     DelayedRead attempt =
@@ -141,13 +144,38 @@ class UnreliableServiceTest extends DirectModeFixture {
             });
     try (Append append = handle.beginAppend().join()) {
       addFiles(append, "a", 1);
-      commitFaults.add(UnaryOperator.identity());
-      CompletableFuture<Committed> committed = append.commitBatchAsync(BatchId.of("writer", 3));
-      assertThat(commitFaults).as("the fault of the commit that is not sent yet").hasSize(1);
+      assertThat(append.commitBatch(BatchId.of("writer", 3)).version()).isEqualTo(5);
+    }
+    attempt.delivery().complete(null);
 
-      attempt.delivery().complete(null);
-      assertThat(slowPlan.join().files()).hasSize(3);
-      assertThat(committed.join().version()).isEqualTo(5);
+    assertThat(slowPlan.join().files()).hasSize(3);
+    assertThat(handle.planScan(hasTag("a"), Duration.ofHours(1)).join().files()).hasSize(4);
+  }
+
+  @Test
+  void completesCallsWhileManyCallbacksBlock() throws InterruptedException {
+    int callbackCount = 100;
+    CountDownLatch blocked = new CountDownLatch(callbackCount);
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    for (int index = 0; index < callbackCount; index++) {
+      DelayedRead read = delayNextRead();
+      var unused =
+          handle
+              .getSnapshotAt(1)
+              .thenRun(
+                  () -> {
+                    blocked.countDown();
+                    released.join();
+                  });
+      scheduler.execute(() -> read.delivery().complete(null));
+    }
+
+    try {
+      assertThat(blocked.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(appendFiles(table, "a", 1))
+          .isEqualTo(handle.planScan(hasTag("a"), Duration.ZERO).join().files());
+    } finally {
+      released.complete(null);
     }
   }
 
@@ -183,28 +211,32 @@ class UnreliableServiceTest extends DirectModeFixture {
             response.thenCompose(lost -> failedFuture(new ServiceException(code, "injected"))));
   }
 
-  private final class UnreliableService implements TableService {
+  private final class UnreliableService implements TableBackend {
     @Override
-    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+    public CompletableFuture<CommitResponse> submitCommit(
+        CommitRequest request, RequestContext context) {
       return Objects.requireNonNullElse(
               commitFaults.poll(), UnaryOperator.<CompletableFuture<CommitResponse>>identity())
           .apply(pool.submitCommit(request));
     }
 
     @Override
-    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+    public CompletableFuture<ReadResponse> readSnapshot(
+        ReadRequest request, RequestContext context) {
       return Objects.requireNonNullElse(
               readFaults.poll(), UnaryOperator.<CompletableFuture<ReadResponse>>identity())
           .apply(pool.readSnapshot(request));
     }
 
     @Override
-    public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+    public CompletableFuture<ConflictResponse> checkConflicts(
+        CommitRequest request, RequestContext context) {
       return pool.checkConflicts(request);
     }
 
     @Override
-    public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+    public CompletableFuture<ChangesResponse> readChanges(
+        ChangesRequest request, RequestContext context) {
       return pool.readChanges(request);
     }
   }

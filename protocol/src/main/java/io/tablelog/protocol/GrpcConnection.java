@@ -1,10 +1,12 @@
 package io.tablelog.protocol;
 
+import io.tablelog.protocol.TablesGrpc;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
@@ -27,13 +29,18 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.LazyValues;
+import io.tablelog.core.service.RequestClass;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableBackend;
+import io.tablelog.core.service.TableNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -42,9 +49,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A client of one server. It connects on first use, and makes one attempt per call. */
-public final class GrpcConnection implements ServerConnection, AutoCloseable {
+public final class GrpcConnection implements ServerConnection, TableBackend, AutoCloseable {
+  /** For a request whose context has no deadline. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
   private static final int READ_CHANNEL_COUNT = 2;
 
@@ -80,60 +88,82 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+  public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
+    Metadata headers = createHeaders(request.getTable());
+    if (RequestClass.classifyCommit(request) == RequestClass.RENEWAL) {
+      headers.put(Wire.RENEWAL, "true");
+    }
     return sendCall(
         commitChannel,
         TablesGrpc.getCommitMethod(),
         request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
-        CALL_TIMEOUT);
+        headers,
+        context);
   }
 
   @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+  public CompletableFuture<ConflictResponse> checkConflicts(
+      CommitRequest request, RequestContext context) {
     return sendCall(
         chooseReadChannel(),
         TablesGrpc.getCheckConflictsMethod(),
         request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
-        CALL_TIMEOUT);
+        createHeaders(request.getTable()),
+        context);
   }
 
   @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, RequestContext context) {
     return sendCall(
         chooseReadChannel(),
         TablesGrpc.getReadMethod(),
         request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
-        CALL_TIMEOUT);
+        createHeaders(request.getTable()),
+        context);
   }
 
   @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+  public CompletableFuture<ChangesResponse> readChanges(
+      ChangesRequest request, RequestContext context) {
     return sendCall(
         chooseReadChannel(),
         TablesGrpc.getReadChangesMethod(),
         request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
-        CALL_TIMEOUT);
+        createHeaders(request.getTable()),
+        context);
   }
 
   @Override
-  public CompletableFuture<Void> pingServer() {
+  public CompletableFuture<Void> pingServer(Duration timeout) {
     // The caller paces its probes; gRPC's own backoff would hide a restart for up to two minutes.
     listChannels().forEach(ManagedChannel::resetConnectBackoff);
     return sendCall(
             commitChannel,
             TablesGrpc.getPingMethod(),
             PingRequest.getDefaultInstance(),
-            PING_TIMEOUT)
+            createHeaders(""),
+            RequestContext.createWithTimeout(timeout))
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null
+                  && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                // TCP's backoff would hide the return of a host too, so later calls use new
+                // connections.
+                listChannels().forEach(ManagedChannel::enterIdle);
+              }
+            })
         .thenAccept(unused -> {});
   }
 
   /** Asks the server to stand by for {@code table}. */
-  public CompletableFuture<Void> followTable(String table) {
+  public CompletableFuture<Void> followTable(String table, Duration timeout) {
     return sendCall(
             commitChannel,
             TablesGrpc.getFollowMethod(),
             FollowRequest.newBuilder().setTable(table).build(),
-            PING_TIMEOUT)
+            createHeaders(table),
+            RequestContext.createWithTimeout(timeout))
         .thenAccept(unused -> {});
   }
 
@@ -183,11 +213,22 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
     return tls.build();
   }
 
+  private Metadata createHeaders(String table) {
+    Metadata headers = new Metadata();
+    headers.put(Wire.WAREHOUSE, warehouse);
+    headers.put(Wire.TABLE, TableNames.isValid(table) ? table : "");
+    security
+        .token()
+        .ifPresent(token -> headers.put(Wire.AUTHORIZATION, Wire.BEARER_PREFIX + token));
+    return headers;
+  }
+
   private <Q extends Message, R> CompletableFuture<R> sendCall(
       Supplier<ManagedChannel> channel,
       MethodDescriptor<Q, R> method,
       Q request,
-      Duration timeout) {
+      Metadata headers,
+      RequestContext context) {
     if (request.getSerializedSize() > Wire.MAX_REQUEST_BYTE_COUNT) {
       return failedFuture(
           new ServiceException(
@@ -198,12 +239,8 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
     if (closed) {
       return failedFuture(new IllegalStateException("The client is closed"));
     }
-    Metadata headers = new Metadata();
-    headers.put(Wire.WAREHOUSE, warehouse);
-    security
-        .token()
-        .ifPresent(token -> headers.put(Wire.AUTHORIZATION, Wire.BEARER_PREFIX + token));
-    ResponseListener<R> listener = new ResponseListener<>();
+    Duration timeout = context.findTimeout().orElse(CALL_TIMEOUT);
+    ResponseListener<R> listener = new ResponseListener<>(context);
     // A call made inside an application's own gRPC handler would otherwise inherit its deadline and
     // its cancellation, and their errors would count against the server.
     Context callerContext = Context.ROOT.attach();
@@ -213,11 +250,12 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
               .get()
               .newCall(
                   method,
-                  CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS));
+                  CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
       call.start(listener, headers);
       call.request(1);
       call.sendMessage(request);
       call.halfClose();
+      context.addCancellationListener(() -> call.cancel("The caller no longer waits", null));
     } finally {
       Context.ROOT.detach(callerContext);
     }
@@ -227,6 +265,17 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
   private final class ResponseListener<R> extends ClientCall.Listener<R> {
     private final CompletableFuture<R> result = new CompletableFuture<>();
 
+    private final RequestContext context;
+
+    ResponseListener(RequestContext context) {
+      this.context = context;
+    }
+
+    @Override
+    public void onHeaders(Metadata headers) {
+      readWindow(headers);
+    }
+
     @Override
     public void onMessage(R response) {
       result.complete(response);
@@ -235,11 +284,18 @@ public final class GrpcConnection implements ServerConnection, AutoCloseable {
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (!result.isDone()) {
+        readWindow(trailers);
         result.completeExceptionally(
             closed
                 ? new IllegalStateException("The client is closed")
                 : Wire.decodeFailure(status.asRuntimeException(trailers)));
       }
+    }
+
+    private void readWindow(Metadata metadata) {
+      Optional.ofNullable(metadata.get(Wire.WINDOW))
+          .map(Ints::tryParse)
+          .ifPresent(context::advertiseWindow);
     }
   }
 }

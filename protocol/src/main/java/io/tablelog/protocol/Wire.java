@@ -30,6 +30,18 @@ public final class Wire {
   public static final Metadata.Key<byte[]> WAREHOUSE =
       Metadata.Key.of("tablelog-warehouse-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
+  /** The header with the request's table, by which a server admits it before decoding. */
+  public static final Metadata.Key<String> TABLE =
+      Metadata.Key.of("tablelog-table", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The header that marks a commit which only renews a lease. */
+  public static final Metadata.Key<String> RENEWAL =
+      Metadata.Key.of("tablelog-renewal", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The response header, or trailer of a failure, with the client's window for such requests. */
+  public static final Metadata.Key<String> WINDOW =
+      Metadata.Key.of("tablelog-window", Metadata.ASCII_STRING_MARSHALLER);
+
   private static final Metadata.Key<String> CODE =
       Metadata.Key.of("tablelog-code", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -62,6 +74,7 @@ public final class Wire {
           case VERSION_UNAVAILABLE -> Status.OUT_OF_RANGE;
           case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
           case STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE -> Status.UNAVAILABLE;
+          case CANCELLED -> Status.CANCELLED;
           case INTERNAL -> Status.INTERNAL;
         };
     Metadata trailers = new Metadata();

@@ -18,8 +18,10 @@ import io.tablelog.server.maintenance.IndexPreloader;
 import io.tablelog.server.maintenance.PeriodicTask;
 import io.tablelog.server.maintenance.Standby;
 import io.tablelog.server.metrics.ServerMetrics;
+import io.tablelog.server.request.Readiness;
 import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
+import io.tablelog.server.request.ResourceCheck;
 import io.tablelog.server.rpc.RpcListener;
 import io.tablelog.server.status.StatusEndpoint;
 import io.tablelog.storage.ObjectStore;
@@ -45,6 +47,8 @@ public final class TableServer implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration READINESS_INTERVAL = Duration.ofMillis(500);
+
   private final Scheduler scheduler = SystemScheduler.getInstance();
   private final ServerMetrics metrics = new ServerMetrics(scheduler);
   private final ServerSettings settings;
@@ -52,7 +56,7 @@ public final class TableServer implements AutoCloseable {
   private final int port;
   private final String address;
   private final EnginePool pool;
-  private final RequestGate gate;
+  private final Readiness readiness;
   private final HttpListener http;
 
   private TableServer(ServerSettings settings, Deque<Runnable> closeSteps) throws IOException {
@@ -89,10 +93,12 @@ public final class TableServer implements AutoCloseable {
                 .withServerAddress(address)
                 .withCacheByteCount(settings.cacheByteCount()));
     closeSteps.push(this::awaitCheckpoints);
-    gate =
+    readiness = watchReadiness(store, scheduler, closeSteps);
+    RequestGate gate =
         new RequestGate(
             pool,
             new IndexPreloader(pool, scheduler)::recordPlan,
+            readiness,
             settings.limits(),
             metrics,
             scheduler);
@@ -101,7 +107,7 @@ public final class TableServer implements AutoCloseable {
             new InetSocketAddress(settings.bindAddress(), settings.httpPort()),
             settings.tls(),
             policy,
-            gate::isOpen);
+            readiness::findProblem);
     closeSteps.push(() -> http.close(DRAIN_TIMEOUT));
     closeSteps.push(() -> rpc.close(DRAIN_TIMEOUT));
 
@@ -131,7 +137,7 @@ public final class TableServer implements AutoCloseable {
     Deque<Runnable> closeSteps = new ArrayDeque<>();
     try {
       TableServer server = new TableServer(settings, closeSteps);
-      server.gate.setOpen(true);
+      server.readiness.setServing(true);
       return server;
     } catch (IOException | RuntimeException failure) {
       closeSteps.forEach(Runnable::run);
@@ -159,7 +165,7 @@ public final class TableServer implements AutoCloseable {
   /** Drains: sends new requests to other servers, finishes the pending ones, and stops. */
   @Override
   public synchronized void close() {
-    gate.setOpen(false);
+    readiness.setServing(false);
     while (!closeSteps.isEmpty()) {
       closeSteps.pop().run();
     }
@@ -182,6 +188,19 @@ public final class TableServer implements AutoCloseable {
                 () -> scheduler.getBackgroundExecutor().execute(tokens::reloadPolicy))
             ::close);
     return tokens::getPolicy;
+  }
+
+  private static Readiness watchReadiness(
+      ObjectStore store, Scheduler scheduler, Deque<Runnable> closeSteps) {
+    Readiness readiness = new Readiness(store, new ResourceCheck()::findProblem);
+    // An outage of storage must not delay the start.
+    readiness
+        .checkCredentials()
+        .completeOnTimeout(null, READINESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    closeSteps.push(
+        PeriodicTask.startTask(scheduler, READINESS_INTERVAL, readiness::refreshState)::close);
+    return readiness;
   }
 
   private Map<String, GrpcConnection> connectPeers() {

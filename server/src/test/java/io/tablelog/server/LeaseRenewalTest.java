@@ -7,7 +7,9 @@ import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.server.request.ServerLimits;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -43,6 +45,13 @@ class LeaseRenewalTest extends ServerFixture {
     busyLogWritable = new CompletableFuture<>();
     List<CompletableFuture<Committed>> commits =
         backlog.stream().map(Append::commitWithoutBatchIdAsync).toList();
+    // The catalog keeps to its window, so only a bare connection can fill the server.
+    GrpcConnection connection = connectClient(server);
+    CommitRequest.Builder opening = CommitRequest.newBuilder().setTable("busy");
+    opening.getRecordBuilder().getOpenLeaseBuilder().setTimeoutMs(60_000);
+    for (int index = 0; index < MAX_PENDING_COUNT; index++) {
+      var unused = connection.submitCommit(opening.build());
+    }
     waitUntil(() -> fetchPath(server, "/metrics").body().contains("code=\"overloaded\""));
     long objectCount = countLogObjects();
     waitUntil(() -> countLogObjects() >= objectCount + 3);

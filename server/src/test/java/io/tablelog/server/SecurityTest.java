@@ -243,7 +243,7 @@ class SecurityTest extends ServerFixture {
 
   @Test
   void servesNeitherPlainTextNorAClientThatDistrustsIt() {
-    assertThatThrownBy(connectClient(server).pingServer()::join)
+    assertThatThrownBy(connectClient(server).pingServer(Duration.ofMinutes(1))::join)
         .hasCauseInstanceOf(ServiceException.class);
     GrpcConnection distrustful =
         closeLater(
@@ -253,7 +253,8 @@ class SecurityTest extends ServerFixture {
                 new ConnectionSecurity(
                     Optional.of("admin-secret"), Optional.of(true), Optional.empty()),
                 Runnable::run));
-    assertThatThrownBy(distrustful.pingServer()::join).hasMessageContaining("certification path");
+    assertThatThrownBy(distrustful.pingServer(Duration.ofMinutes(1))::join)
+        .hasMessageContaining("certification path");
   }
 
   @Test

@@ -100,7 +100,8 @@ class TableServerTest extends ServerFixture {
     GrpcConnection connection = connectClient(startServer(configureServer()));
     Context.CancellableContext context = Context.ROOT.withCancellation();
     context.cancel(null);
-    assertThat(context.call(connection::pingServer)).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(context.call(() -> connection.pingServer(Duration.ofMinutes(1))))
+        .succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -237,7 +239,14 @@ public final class LocalObjectStore implements ObjectStore {
             return operation.runOperation();
           } catch (IOException | InvalidPathException e) {
             throw new StorageException(
-                "File system operation failed for %s/%s: %s".formatted(root, key, e), false, e);
+                "File system operation failed for %s/%s: %s".formatted(root, key, e),
+                Objects.requireNonNullElse(
+                    e instanceof FileSystemException withPath
+                        ? withPath.getReason()
+                        : e.getMessage(),
+                    e.getClass().getSimpleName()),
+                false,
+                e);
           }
         });
   }

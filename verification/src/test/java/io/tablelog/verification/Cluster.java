@@ -1,6 +1,5 @@
 package io.tablelog.verification;
 
-import com.google.common.base.Suppliers;
 import io.tablelog.client.AsyncCatalog;
 import io.tablelog.client.ClientSettings;
 import io.tablelog.core.cleanup.Cleaner;
@@ -78,24 +77,26 @@ final class Cluster {
       String name, boolean usesServers, UnaryOperator<TableService> decorator) {
     Node node = new Node(loop, name);
     EnginePool engines = createEngines(node, "");
-    Supplier<TableService> services = () -> engines;
-    if (usesServers && !servers.isEmpty()) {
-      Map<String, SimulatedConnection> connections = new TreeMap<>();
+    Map<String, SimulatedConnection> connections = new TreeMap<>();
+    if (usesServers) {
       for (String address : servers.keySet()) {
-        connections.put(address, new SimulatedConnection(this, node, address));
+        connections.put(address, new SimulatedConnection(this, node, address, decorator));
       }
-      services =
-          new ServerRouter(node, connections, services, RoutingSettings.DEFAULT)::createService;
     }
-    Supplier<TableService> decorated = Suppliers.compose(decorator::apply, services::get);
+    TableService direct = decorator.apply(engines);
+    ServerRouter router = new ServerRouter(node, connections, direct, RoutingSettings.DEFAULT);
     AsyncCatalog catalog =
         new AsyncCatalog(
             node,
             new StorageClient(storage, node),
-            decorated,
+            router,
             new ClientSettings(name, leaseTimeout, ClientSettings.DEFAULT_REQUEST_TIMEOUT),
             new PartCache(cacheByteCount, partByteCount));
-    return new Client(node, engines, decorated.get(), catalog);
+    TableService service =
+        connections.isEmpty()
+            ? direct
+            : router.createService(node, ClientSettings.DEFAULT_REQUEST_TIMEOUT, () -> "no answer");
+    return new Client(node, engines, service, catalog);
   }
 
   /** Starts a client that declares only format version 1. */

@@ -11,7 +11,9 @@ import io.tablelog.core.message.ConflictResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableBackend;
 import io.tablelog.core.service.TableService;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -20,7 +22,7 @@ import java.util.function.ToLongFunction;
  * Sends requests as a client of format version 1 does. Checks that an upgraded table serves exactly
  * its descriptions, blind appends and lease records.
  */
-record OldClientService(Cluster cluster, TableService service) implements TableService {
+record OldClientService(Cluster cluster, TableService service) implements TableBackend {
   private static final Capabilities NONE = Capabilities.getDefaultInstance();
 
   static boolean isRejection(Throwable failure) {
@@ -29,7 +31,8 @@ record OldClientService(Cluster cluster, TableService service) implements TableS
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+  public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
     Entry entry = request.getRecord().getEntry();
     boolean isBlindAppend =
         entry.hasData()
@@ -48,12 +51,13 @@ record OldClientService(Cluster cluster, TableService service) implements TableS
   }
 
   @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+  public CompletableFuture<ConflictResponse> checkConflicts(
+      CommitRequest request, RequestContext context) {
     return service.checkConflicts(request.toBuilder().setCapabilities(NONE).build());
   }
 
   @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, RequestContext context) {
     return checkAnswer(
         service.readSnapshot(request.toBuilder().setCapabilities(NONE).build()),
         !request.hasPredicate(),
@@ -61,7 +65,8 @@ record OldClientService(Cluster cluster, TableService service) implements TableS
   }
 
   @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+  public CompletableFuture<ChangesResponse> readChanges(
+      ChangesRequest request, RequestContext context) {
     return checkAnswer(
         service.readChanges(request.toBuilder().setCapabilities(NONE).build()),
         false,

@@ -12,41 +12,48 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableBackend;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The network path from a client to whichever process currently has a server's address. */
-record SimulatedConnection(Cluster cluster, Node client, String address)
-    implements ServerConnection {
+record SimulatedConnection(
+    Cluster cluster, Node client, String address, UnaryOperator<TableService> decorator)
+    implements ServerConnection, TableBackend {
   private static final Duration DEADLINE = Duration.ofSeconds(30);
   private static final Duration MAX_LATENCY = Duration.ofMillis(4);
   private static final Duration MAX_SLOW_LATENCY = Duration.ofSeconds(3);
 
   @Override
-  public CompletableFuture<Void> pingServer() {
+  public CompletableFuture<Void> pingServer(Duration timeout) {
     return sendCall(service -> completedFuture(null));
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+  public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
     return sendCall(service -> service.submitCommit(request));
   }
 
   @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+  public CompletableFuture<ConflictResponse> checkConflicts(
+      CommitRequest request, RequestContext context) {
     return sendCall(service -> service.checkConflicts(request));
   }
 
   @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, RequestContext context) {
     return sendCall(service -> service.readSnapshot(request));
   }
 
   @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+  public CompletableFuture<ChangesResponse> readChanges(
+      ChangesRequest request, RequestContext context) {
     return sendCall(service -> service.readChanges(request));
   }
 
@@ -67,7 +74,8 @@ record SimulatedConnection(Cluster cluster, Node client, String address)
             ? Delivery.LOST_REQUEST
             : cluster.networkPolicy.get();
     Runnable ignoredCall =
-        () -> Futures.observeOutcome(call.apply(server.engines()), r -> {}, f -> {});
+        () ->
+            Futures.observeOutcome(call.apply(decorator.apply(server.engines())), r -> {}, f -> {});
     switch (delivery) {
       case LOST_REQUEST -> {}
       case LOST_RESPONSE -> server.node().scheduleTask(loop.drawDuration(MAX_LATENCY), ignoredCall);
@@ -85,7 +93,7 @@ record SimulatedConnection(Cluster cluster, Node client, String address)
                 loop.drawDuration(MAX_LATENCY),
                 () ->
                     Futures.observeOutcome(
-                        call.apply(server.engines()),
+                        call.apply(decorator.apply(server.engines())),
                         value -> client.scheduleTask(returnLatency, () -> response.complete(value)),
                         failure ->
                             client.scheduleTask(

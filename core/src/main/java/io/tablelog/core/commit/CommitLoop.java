@@ -16,7 +16,9 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.service.LeaseRenewals;
+import io.tablelog.core.service.RequestClass;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -88,10 +90,11 @@ public final class CommitLoop {
     this.gathering = new BurstGathering(scheduler, loop);
   }
 
-  /** Commits {@code request}. A storage failure leaves the outcome unknown. */
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+  /** Commits {@code request}. A storage failure or a cancellation leaves the outcome unknown. */
+  public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
     RequestValidator.validateRequest(request);
-    PendingCommit pending = new PendingCommit(request);
+    PendingCommit pending = new PendingCommit(request, context);
     var unused = writer.verifyStore();
     // Staged lists are read only after the request has proved to be neither redirected nor
     // repeated.
@@ -104,6 +107,7 @@ public final class CommitLoop {
 
   /** Answers the request if durable state suffices; otherwise prepares it, and then queues it. */
   private void admitCommit(PendingCommit pending, boolean historyChecked) {
+    pending.context.checkCancellation();
     TableState state = follower.getState();
     batches.advanceTo(state);
     BatchRecord original =
@@ -148,7 +152,7 @@ public final class CommitLoop {
   }
 
   private void enqueueCommit(PendingCommit pending) {
-    if (LeaseRenewals.isPlainRenewal(pending.request)) {
+    if (RequestClass.classifyCommit(pending.request) == RequestClass.RENEWAL) {
       queue.addFirst(pending);
     } else {
       queue.addLast(pending);
@@ -222,6 +226,11 @@ public final class CommitLoop {
     try {
       while (!queue.isEmpty() && !round.isFull()) {
         PendingCommit pending = queue.element();
+        if (pending.context.isCancelled()) {
+          deliverAnswer(
+              queue.remove(), new Decision.Invalid(ServiceException.createCancellation()), state);
+          continue;
+        }
         if (contention.shouldRedirect(pending.request, state.position())) {
           redirectCommit(queue.remove(), state);
           continue;

@@ -3,6 +3,7 @@ package io.tablelog.core.commit;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.service.RequestContext;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class PendingCommit {
   }
 
   final CommitRequest request;
+  final RequestContext context;
   final CompletableFuture<CommitResponse> response = new CompletableFuture<>();
 
   @Nullable LoadedCommit loaded;
@@ -27,8 +29,10 @@ final class PendingCommit {
 
   Wait wait = Wait.NOT_STARTED;
 
-  PendingCommit(CommitRequest request) {
+  PendingCommit(CommitRequest request, RequestContext context) {
+
     this.request = request;
+    this.context = context;
   }
 
   boolean hasBatch() {

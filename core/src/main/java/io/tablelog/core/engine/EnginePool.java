@@ -1,17 +1,12 @@
 package io.tablelog.core.engine;
 
-import io.tablelog.core.message.ChangesRequest;
-import io.tablelog.core.message.ChangesResponse;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
-import io.tablelog.core.message.ConflictResponse;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
@@ -76,23 +71,8 @@ public final class EnginePool implements TableService {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-    return Futures.callOperation(() -> getEngine(request.getTable()).submitCommit(request));
-  }
-
-  @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return Futures.callOperation(() -> getEngine(request.getTable()).checkConflicts(request));
-  }
-
-  @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-    return Futures.callOperation(() -> getEngine(request.getTable()).readSnapshot(request));
-  }
-
-  @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return Futures.callOperation(() -> getEngine(request.getTable()).readChanges(request));
+  public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+    return Futures.callOperation(() -> getEngine(request.getTable()).sendRequest(request, context));
   }
 
   private synchronized TableEngine addEngine(String table) {

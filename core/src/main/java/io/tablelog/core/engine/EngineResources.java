@@ -13,7 +13,7 @@ record EngineResources(
     LogCache logCache,
     StoreProbe storeProbe,
     PlanQueue planQueue,
-    PlanQueue longScanQueue) {
+    PlanQueue scanQueue) {
 
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
@@ -28,6 +28,6 @@ record EngineResources(
         new LogCache(logByteCount),
         new StoreProbe(),
         PlanQueue.createForReads(scheduler),
-        PlanQueue.createForLongScans(scheduler));
+        PlanQueue.createForScans(scheduler));
   }
 }

@@ -1,27 +1,16 @@
 package io.tablelog.core.engine;
 
+import io.tablelog.core.runtime.FairQueue;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.service.ServiceException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plans that wait for a processor. They pass to an executor in a few short batches at a time,
- * so its other tasks, such as a commit's or a checkpoint's, do not wait for the backlog.
- * Thread-safe.
+ * The steps of plans that wait for a processor, served fairly by table and client. They pass to an
+ * executor in a few short batches at a time, so its other tasks, such as a commit's or a
+ * checkpoint's, do not wait for the backlog. Admission bounds that backlog. Thread-safe.
  */
-final class PlanQueue implements Executor {
-  /** About 100 ms of one-partition plans. */
-  static final int CAPACITY_PER_THREAD = 1024;
-
-  /** Under a second of key lookups in 5 million files. */
-  static final int LONG_SCAN_CAPACITY_PER_THREAD = 128;
-
-  static final Duration MAX_UNCONGESTED_WAIT = Duration.ofMillis(50);
-
+final class PlanQueue {
   private static final int BATCH_SIZE = 16;
 
   /** Far above the cost of a narrow plan, and far below the clients' silence timeout. */
@@ -30,62 +19,36 @@ final class PlanQueue implements Executor {
   /** Bounds a burst even if the clock does not advance, as in a simulation. */
   private static final long MIN_INLINE_COST_NANOS = 20_000;
 
-  private record QueuedTask(Runnable task, long arrivalNanos) {}
-
   /** When the thread's inline plans so far would end, if each took twice its measured time. */
   private final ThreadLocal<long[]> inlineDeadlineNanos;
 
   private final Scheduler scheduler;
   private final Executor executor;
   private final int batchSize;
-  private final int capacity;
-  private final Queue<QueuedTask> tasks = new ArrayDeque<>();
+  private final FairQueue<Runnable> tasks = new FairQueue<>();
   private int workerCount;
-  private volatile boolean congested;
 
-  private PlanQueue(Scheduler scheduler, Executor executor, int batchSize, int capacityPerThread) {
+  private PlanQueue(Scheduler scheduler, Executor executor, int batchSize) {
     this.scheduler = scheduler;
     this.executor = executor;
     this.batchSize = batchSize;
-    this.capacity = capacityPerThread * scheduler.getThreadCount();
     inlineDeadlineNanos = ThreadLocal.withInitial(() -> new long[] {scheduler.getNanoTime()});
   }
 
-  /** Returns the queue that every read passes. */
+  /** Returns the queue for the short step with which every read starts. */
   static PlanQueue createForReads(Scheduler scheduler) {
-    return new PlanQueue(scheduler, scheduler, BATCH_SIZE, CAPACITY_PER_THREAD);
+    return new PlanQueue(scheduler, scheduler, BATCH_SIZE);
   }
 
-  /**
-   * Returns the queue for the first step of each long scan. Later steps go directly to the
-   * background executor, so started scans pass the backlog, and one that waits for storage delays
-   * no other.
-   */
-  static PlanQueue createForLongScans(Scheduler scheduler) {
-    return new PlanQueue(
-        scheduler, scheduler.getBackgroundExecutor(), 1, LONG_SCAN_CAPACITY_PER_THREAD);
-  }
-
-  /** Throws OVERLOADED if the queue is full. */
-  void checkCapacity() {
-    int taskCount = countTasks();
-    if (taskCount >= capacity) {
-      throw new ServiceException(
-          ServiceException.Code.OVERLOADED, taskCount + " plans are waiting for a processor");
-    }
-  }
-
-  /** Returns whether clients should slow down, so that the queue does not fill. */
-  boolean isCongested() {
-    return congested;
+  /** Returns the queue for the long steps of scans. */
+  static PlanQueue createForScans(Scheduler scheduler) {
+    return new PlanQueue(scheduler, scheduler.getScanExecutor(), 1);
   }
 
   /** Queues {@code task}, which must not throw. */
-  @Override
-  public void execute(Runnable task) {
-    QueuedTask queued = new QueuedTask(task, scheduler.getNanoTime());
+  void queueTask(String table, String client, Runnable task) {
     synchronized (this) {
-      tasks.add(queued);
+      tasks.addItem(table, client, task);
       if (workerCount == scheduler.getThreadCount()) {
         return;
       }
@@ -99,12 +62,12 @@ final class PlanQueue implements Executor {
    * waiting or have taken half of that thread's recent time. It may be a transport thread, which
    * commits and pings need too.
    */
-  void runOrQueue(Runnable task) {
+  void runOrQueue(String table, String client, Runnable task) {
     long[] deadlineNanos = inlineDeadlineNanos.get();
     long startNanos = scheduler.getNanoTime();
     long debtNanos = Math.max(0, deadlineNanos[0] - startNanos);
-    if (debtNanos > INLINE_BURST_NANOS || countTasks() > 0) {
-      execute(task);
+    if (debtNanos > INLINE_BURST_NANOS || hasTasks()) {
+      queueTask(table, client, task);
       return;
     }
     task.run();
@@ -112,8 +75,8 @@ final class PlanQueue implements Executor {
     deadlineNanos[0] = startNanos + debtNanos + 2 * costNanos;
   }
 
-  private synchronized int countTasks() {
-    return tasks.size();
+  private synchronized boolean hasTasks() {
+    return !tasks.isEmpty();
   }
 
   private void runBatch() {
@@ -128,13 +91,10 @@ final class PlanQueue implements Executor {
   }
 
   private synchronized @Nullable Runnable takeTaskOrStop() {
-    QueuedTask next = tasks.poll();
+    Runnable next = tasks.pollItem(task -> true);
     if (next == null) {
       workerCount--;
-      congested = false;
-      return null;
     }
-    congested = scheduler.getNanoTime() - next.arrivalNanos() > MAX_UNCONGESTED_WAIT.toNanos();
-    return next.task();
+    return next;
   }
 }

@@ -10,6 +10,9 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.index.FileIndex;
+import io.tablelog.core.index.FilePage;
+import io.tablelog.core.index.ScanExecutor;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.log.TimeSearch;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Answers read requests. Reads never block commits. */
 final class SnapshotReader {
@@ -31,53 +35,57 @@ final class SnapshotReader {
   /** A fixed version never changes; this bounds only how late its expiry is noticed. */
   private static final Duration RETENTION_STALENESS = Duration.ofSeconds(10);
 
+  /** Evaluating a larger predicate is a long computation, even on the files of one partition. */
+  private static final int MAX_SHORT_PREDICATE_BYTE_COUNT = 8 << 10;
+
+  private record PageQuery(
+      BoundPredicate predicate, ByteString resumeToken, ScanExecutor executor) {
+    CompletableFuture<FilePage> scanIndex(FileIndex index) {
+      return index.scanFiles(predicate, resumeToken, PAGE_BYTE_COUNT, executor);
+    }
+  }
+
   private final LogFollower follower;
   private final HeadProbe probe;
   private final VersionResolver versions;
   private final LogReader log;
-  private final PlanQueue planQueue;
-  private final PlanQueue longScanQueue;
+
   private volatile boolean hasPlanned;
 
-  SnapshotReader(
-      LogFollower follower,
-      HeadProbe probe,
-      VersionResolver versions,
-      LogReader log,
-      PlanQueue planQueue,
-      PlanQueue longScanQueue) {
+  SnapshotReader(LogFollower follower, HeadProbe probe, VersionResolver versions, LogReader log) {
     this.follower = follower;
     this.probe = probe;
     this.versions = versions;
     this.log = log;
-    this.planQueue = planQueue;
-    this.longScanQueue = longScanQueue;
   }
 
-  CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+  CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, ReadExecution<?> execution) {
     if (!request.getResumeToken().isEmpty() && !request.hasVersion()) {
       throw new IllegalArgumentException("resumeToken requires the version of the first page");
     }
-    // A read is refused before it waits for the head, because its retry would wait again.
-    planQueue.checkCapacity();
-    Optional<BoundPredicate> predicate =
+    boolean isLong = request.getPredicate().getSerializedSize() > MAX_SHORT_PREDICATE_BYTE_COUNT;
+    Executor queued = isLong ? execution : execution::queueStep;
+    Executor inline = isLong ? execution : execution::runOrQueueStep;
+    Optional<PageQuery> query =
         request.hasPredicate()
-            ? Optional.of(BoundPredicate.fromProto(request.getPredicate()))
+            ? Optional.of(
+                new PageQuery(
+                    BoundPredicate.fromProto(request.getPredicate()),
+                    request.getResumeToken(),
+                    execution))
             : Optional.empty();
     return switch (request.getSelectorCase()) {
       case SELECTOR_NOT_SET ->
-          confirmHead(predicate).thenCompose(state -> readHead(request, predicate));
+          confirmHead(query, queued).thenCompose(state -> readHead(request, query));
       case MAX_STALENESS_MS ->
           reachVersion(request.getMinimumVersion(), Duration.ofMillis(request.getMaxStalenessMs()))
-              .thenComposeAsync(state -> readHead(request, predicate), planQueue::runOrQueue);
+              .thenComposeAsync(state -> readHead(request, query), inline);
       case VERSION ->
           reachVersion(request.getVersion(), RETENTION_STALENESS)
-              .thenComposeAsync(
-                  state -> readVersion(request, predicate, request.getVersion()),
-                  planQueue::runOrQueue);
+              .thenComposeAsync(state -> readVersion(request, query, request.getVersion()), inline);
       case TIMESTAMP_MS ->
           findVersionAt(request.getTimestampMs())
-              .thenComposeAsync(version -> readVersion(request, predicate, version), planQueue);
+              .thenComposeAsync(version -> readVersion(request, query, version), queued);
     };
   }
 
@@ -98,15 +106,14 @@ final class SnapshotReader {
    * The first plan finds no part in the cache, so it also scans the known state while the probe is
    * in flight. That result is discarded: the answer comes from the confirmed state.
    */
-  private CompletableFuture<TableState> confirmHead(Optional<BoundPredicate> predicate) {
-    CompletableFuture<TableState> confirmed = probe.confirmHead(planQueue);
+  private CompletableFuture<TableState> confirmHead(Optional<PageQuery> query, Executor executor) {
+    CompletableFuture<TableState> confirmed = probe.confirmHead(executor);
     TableState known = follower.findState();
-    if (!hasPlanned && known != null && predicate.isPresent()) {
+    if (!hasPlanned && known != null && query.isPresent()) {
       hasPlanned = true;
-      planQueue.execute(
+      executor.execute(
           () -> {
-            var unused =
-                known.files().scanFiles(predicate.get(), ByteString.EMPTY, PAGE_BYTE_COUNT);
+            var unused = query.get().scanIndex(known.files());
           });
     }
     return confirmed;
@@ -128,8 +135,7 @@ final class SnapshotReader {
         .thenApply(file -> file.body().getVersion());
   }
 
-  private CompletableFuture<ReadResponse> readHead(
-      ReadRequest request, Optional<BoundPredicate> predicate) {
+  private CompletableFuture<ReadResponse> readHead(ReadRequest request, Optional<PageQuery> query) {
     return follower.runWithRecovery(
         state -> {
           if (state.getVersion() < request.getMinimumVersion()) {
@@ -138,21 +144,21 @@ final class SnapshotReader {
                 "The log ends at version %d, but the client has seen version %d; the store has lost log objects"
                     .formatted(state.getVersion(), request.getMinimumVersion()));
           }
-          return readPage(request, predicate, state.toVersion())
+          return readPage(request, query, state.toVersion())
               .thenCompose(page -> addHeadFields(request, state, page));
         });
   }
 
   private CompletableFuture<ReadResponse> readVersion(
-      ReadRequest request, Optional<BoundPredicate> predicate, long version) {
+      ReadRequest request, Optional<PageQuery> query, long version) {
     return versions
-        .runAt(version, target -> readPage(request, predicate, target))
+        .runAt(version, target -> readPage(request, query, target))
         .thenCompose(
             page -> follower.runWithRecovery(state -> addHeadFields(request, state, page)));
   }
 
   private CompletableFuture<ReadResponse.Builder> readPage(
-      ReadRequest request, Optional<BoundPredicate> predicate, TableVersion version) {
+      ReadRequest request, Optional<PageQuery> query, TableVersion version) {
     TableHeader header = version.header();
     ReadResponse.Builder response =
         ReadResponse.newBuilder()
@@ -169,30 +175,14 @@ final class SnapshotReader {
         && header.getDefinitionVersion() != request.getKnownDefinitionVersion()) {
       response.setDefinition(header.getDefinition());
     }
-    return predicate.isEmpty()
+    return query.isEmpty()
         ? completedFuture(response)
-        : version
-            .files()
-            .scanFiles(
-                predicate.get(),
-                request.getResumeToken(),
-                PAGE_BYTE_COUNT,
-                firstStep -> queueLongScan(firstStep, response))
+        : query
+            .get()
+            .scanIndex(version.files())
             .thenApply(
                 page ->
                     response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
-  }
-
-  /**
-   * Only long scans report this queue's congestion, so clients with narrow plans keep their rate.
-   */
-  private void queueLongScan(Runnable firstStep, ReadResponse.Builder response) {
-    longScanQueue.checkCapacity();
-    longScanQueue.execute(
-        () -> {
-          response.setCongested(response.getCongested() || longScanQueue.isCongested());
-          firstStep.run();
-        });
   }
 
   private CompletableFuture<ReadResponse> addHeadFields(
@@ -202,7 +192,6 @@ final class SnapshotReader {
     response
         .setFormat(format.toBuilder().setVersion(TableFormats.getVersion(format)))
         .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
-        .setCongested(response.getCongested() || planQueue.isCongested())
         .setLogSequence(state.getSequence())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
     if (request.getIncludesLeases()) {

@@ -1,12 +1,10 @@
 package io.tablelog.core.engine;
 
-import com.google.common.primitives.Ints;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
 import io.tablelog.core.commit.CommitPreparer;
 import io.tablelog.core.commit.HistoryChecker;
 import io.tablelog.core.format.BatchRecord;
-import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.head.HeadProbe;
@@ -26,10 +24,10 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.service.LeaseRenewals;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
-import io.tablelog.core.service.TableService;
+import io.tablelog.core.service.TableBackend;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.ObjectStore;
@@ -39,7 +37,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -48,14 +46,9 @@ import java.util.function.Supplier;
  * same table, and one may be discarded at any time. Thread-safe. Futures fail with {@link
  * ServiceException}.
  */
-public final class TableEngine implements TableService {
-  /** Estimates of the heap that a waiting request uses. */
-  private static final long BYTES_PER_REQUEST = 2048;
-
-  private static final long BYTES_PER_CHANGED_FILE = 256;
-  private static final long MINIMUM_QUEUE_BYTE_COUNT = 64 << 20;
-
+public final class TableEngine implements TableBackend {
   private final String name;
+  private final EngineResources resources;
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final PartStore parts;
@@ -71,15 +64,14 @@ public final class TableEngine implements TableService {
   private final SnapshotReader reader;
   private final String serverAddress;
   private final boolean server;
-  private final long maximumQueuedByteCount;
-  private final AtomicLong queuedByteCount = new AtomicLong();
-  private final AtomicLong queuedRenewalByteCount = new AtomicLong();
+  private final AtomicInteger pendingCount = new AtomicInteger();
   private volatile long lastUseNanos;
   private volatile boolean hasOpenedLease;
 
   TableEngine(String name, ObjectStore store, EngineResources resources) {
     this.name = name;
     this.store = store;
+    this.resources = resources;
     EngineSettings settings = resources.settings();
     scheduler = resources.scheduler();
     parts = new PartStore(store, resources.partCache(), scheduler);
@@ -88,11 +80,9 @@ public final class TableEngine implements TableService {
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
     probe = new HeadProbe(follower, scheduler);
-    versions = new VersionResolver(follower, probe, log, loader, scheduler.getBackgroundExecutor());
+    versions = new VersionResolver(follower, probe, log, loader, scheduler.getScanExecutor());
     history = new HistoryChecker(follower, probe, versions, log, parts);
-    reader =
-        new SnapshotReader(
-            follower, probe, versions, log, resources.planQueue(), resources.longScanQueue());
+    reader = new SnapshotReader(follower, probe, versions, log);
     checkpointer =
         new Checkpointer(follower, log, loader, parts, settings, this::commitCheckpointRecord);
     commitLoop =
@@ -108,15 +98,14 @@ public final class TableEngine implements TableService {
             checkpointer::handleCreation);
     serverAddress = settings.serverAddress();
     server = !serverAddress.isEmpty();
-    maximumQueuedByteCount = Math.max(MINIMUM_QUEUE_BYTE_COUNT, settings.cacheByteCount() / 4);
+
     lastUseNanos = scheduler.getNanoTime();
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-    AtomicLong queue =
-        LeaseRenewals.isPlainRenewal(request) ? queuedRenewalByteCount : queuedByteCount;
-    return serveRequest(queue, estimateByteCount(request), () -> enqueueCommit(request))
+  public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
+    return serveRequest(() -> enqueueCommit(request, context))
         .thenCompose(
             response ->
                 response.hasRefusal()
@@ -126,8 +115,9 @@ public final class TableEngine implements TableService {
   }
 
   @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-    return serveRequest(estimateByteCount(request), () -> history.findEarlyConflict(request))
+  public CompletableFuture<ConflictResponse> checkConflicts(
+      CommitRequest request, RequestContext context) {
+    return serveRequest(() -> history.findEarlyConflict(request))
         .thenApply(
             refusal ->
                 refusal
@@ -140,27 +130,29 @@ public final class TableEngine implements TableService {
   }
 
   @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-    return serveRequest(
-        BYTES_PER_REQUEST,
-        () -> reader.readSnapshot(request).whenComplete((response, failure) -> repairCheckpoint()));
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, RequestContext context) {
+    return serveRead(
+        context,
+        execution ->
+            reader
+                .readSnapshot(request, execution)
+                .whenComplete((response, failure) -> repairCheckpoint()));
   }
 
   @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-    return serveRequest(
-        BYTES_PER_REQUEST,
-        () ->
+  public CompletableFuture<ChangesResponse> readChanges(
+      ChangesRequest request, RequestContext context) {
+    return serveRead(
+        context,
+        execution ->
             reader
                 .reachVersion(request.getThroughVersion(), ChronoUnit.FOREVER.getDuration())
-                .thenComposeAsync(
-                    state -> ChangePage.readPage(request, state, log),
-                    scheduler.getBackgroundExecutor()));
+                .thenComposeAsync(state -> ChangePage.readPage(request, state, log), execution));
   }
 
   /** Returns a state that includes every log object created before this call. */
   public CompletableFuture<TableState> confirmHead() {
-    return serveRequest(BYTES_PER_REQUEST, probe::confirmHead);
+    return serveRequest(probe::confirmHead);
   }
 
   /**
@@ -189,7 +181,6 @@ public final class TableEngine implements TableService {
   public <T> CompletableFuture<T> runAtVersion(
       long version, Function<TableVersion, CompletableFuture<T>> operation) {
     return serveRequest(
-        BYTES_PER_REQUEST,
         () ->
             reader
                 .reachVersion(version, ChronoUnit.FOREVER.getDuration())
@@ -199,7 +190,6 @@ public final class TableEngine implements TableService {
   /** Loads the whole file index into the cache. */
   public CompletableFuture<Void> loadIndex() {
     return serveRequest(
-        BYTES_PER_REQUEST,
         () ->
             probe
                 .openLog()
@@ -208,7 +198,7 @@ public final class TableEngine implements TableService {
 
   /** Writes a checkpoint of the head. Yields false if another writer published one first. */
   public CompletableFuture<Boolean> writeCheckpoint() {
-    return serveRequest(BYTES_PER_REQUEST, checkpointer::writeAndPublish);
+    return serveRequest(checkpointer::writeAndPublish);
   }
 
   /** Returns a future that completes when the running checkpoint, if any, has ended. */
@@ -222,7 +212,6 @@ public final class TableEngine implements TableService {
    */
   public CompletableFuture<Verification> verifyTable(ImportedFiles importedFiles) {
     return serveRequest(
-        BYTES_PER_REQUEST,
         () -> new TableVerifier(name, store, scheduler, importedFiles).verifyTable());
   }
 
@@ -244,14 +233,15 @@ public final class TableEngine implements TableService {
   }
 
   boolean isIdleFor(Duration timeout) {
-    return queuedByteCount.get() + queuedRenewalByteCount.get() == 0
+    return pendingCount.get() == 0
         && awaitCheckpoint().isDone()
         && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
   }
 
   /** A batch usually follows the first lease, so its lookup starts while the lease is written. */
-  private CompletableFuture<CommitResponse> enqueueCommit(CommitRequest request) {
-    CompletableFuture<CommitResponse> response = commitLoop.submitCommit(request);
+  private CompletableFuture<CommitResponse> enqueueCommit(
+      CommitRequest request, RequestContext context) {
+    CompletableFuture<CommitResponse> response = commitLoop.submitCommit(request, context);
     TableState state = follower.findState();
     if (!hasOpenedLease && !server && state != null && request.getRecord().hasOpenLease()) {
       hasOpenedLease = true;
@@ -296,7 +286,8 @@ public final class TableEngine implements TableService {
                 LeaseHolder.newBuilder()
                     .setKind(LeaseHolder.Kind.CHECKPOINT)
                     .setHost(serverAddress))
-            .build());
+            .build(),
+        RequestContext.NONE);
   }
 
   /**
@@ -310,47 +301,23 @@ public final class TableEngine implements TableService {
     }
   }
 
-  private <T> CompletableFuture<T> serveRequest(
-      long byteCount, Supplier<CompletableFuture<T>> operation) {
-    return serveRequest(queuedByteCount, byteCount, operation);
+  private <T> CompletableFuture<T> serveRead(
+      RequestContext context, Function<ReadExecution<T>, CompletableFuture<T>> read) {
+    return serveRequest(() -> ReadExecution.runRead(name, context, resources, read));
   }
 
-  private <T> CompletableFuture<T> serveRequest(
-      AtomicLong queue, long byteCount, Supplier<CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> serveRequest(Supplier<CompletableFuture<T>> operation) {
     lastUseNanos = scheduler.getNanoTime();
-    // A large request may take only half of the queue, which leaves room for appends and plans.
-    long limit =
-        byteCount > MINIMUM_QUEUE_BYTE_COUNT / 64
-            ? maximumQueuedByteCount / 2
-            : maximumQueuedByteCount;
-    long charge = Math.min(byteCount, maximumQueuedByteCount / 4);
-    if (queue.addAndGet(charge) > limit) {
-      queue.addAndGet(-charge);
-      return CompletableFuture.failedFuture(
-          new ServiceException(Code.OVERLOADED, "The request queue of table=" + name + " is full"));
-    }
+    pendingCount.incrementAndGet();
     return Futures.callOperation(operation)
         .handle(
             (result, failure) -> {
-              queue.addAndGet(-charge);
+              pendingCount.decrementAndGet();
               if (failure != null) {
                 throw translateFailure(Futures.unwrapFailure(failure));
               }
               return result;
             });
-  }
-
-  private static long estimateByteCount(CommitRequest request) {
-    DataChange change = request.getRecord().getEntry().getData();
-    long fileCount =
-        Ints.saturatedCast(change.getAdded().getFileCount())
-            + (long) Ints.saturatedCast(change.getRemoved().getFileCount());
-    // All requests share one instance of the tokens.
-    int sharedByteCount = request.getLeaseRestriction().getSerializedSize();
-    return BYTES_PER_REQUEST
-        + request.getSerializedSize()
-        - sharedByteCount
-        + BYTES_PER_CHANGED_FILE * Math.max(0, fileCount);
   }
 
   private static ServiceException translateFailure(Throwable failure) {

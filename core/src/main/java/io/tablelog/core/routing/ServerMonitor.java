@@ -1,69 +1,99 @@
 package io.tablelog.core.routing;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The failure detector for one server. A slow request is no evidence against a server, since
- * storage may be slow for all of them. A server is suspected only after a transport error, or when
- * it has answered nothing, including a ping, for the silence timeout. Thread-safe.
+ * The health of one server as one client sees it, and the client's retry budget there. A slow
+ * request is no evidence against a server, since storage may be slow for all of them. Thread-safe.
  */
 final class ServerMonitor {
+  /** The states, from the most preferred down, with the time after which each ends by itself. */
+  enum Health {
+    HEALTHY(Duration.ZERO),
+    /** Answers again, but its caches may be empty. It gets commits, and copies of reads. */
+    RECOVERING(Duration.ofMinutes(5)),
+    /** Answers pings, but held or failed a request that another server then answered. */
+    DEGRADED(Duration.ofSeconds(5)),
+    /** Answers nothing, but may only be paused, so no request falls back to storage yet. */
+    SILENT(Duration.ofSeconds(3)),
+    /**
+     * Failed in the transport, declined to serve, or stayed silent. Only a ping ends this state.
+     */
+    UNREACHABLE(Duration.ZERO);
+
+    final Duration period;
+
+    Health(Duration period) {
+      this.period = period;
+    }
+
+    boolean isReachable() {
+      return this != SILENT && this != UNREACHABLE;
+    }
+  }
+
+  private record HealthPeriod(Health health, long endNanos) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerMonitor.class);
 
   /** The first answer waits for class loading and the TLS handshake. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Between two pings of a lost server, and between two retries once the budget is spent. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(5);
-  private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(4);
-  private static final Duration STALL_PERIOD = Duration.ofSeconds(3);
 
-  /** Longer than a server retries its storage requests, so that it lasts through an outage. */
-  private static final Duration STORAGE_FAILURE_PERIOD = Duration.ofSeconds(7);
+  /**
+   * How long after its last request a client pings a lost server. A writer that found out only at
+   * its next commit would report a live committer as unreachable, and make another compete with it.
+   */
+  private static final Duration PROBE_PERIOD = Duration.ofMinutes(1);
 
+  /** From a recovering server's first plan until it has loaded the index. */
+  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(4);
+
+  private static final int RETRY_BUDGET = 16;
   private static final int CHECKS_PER_TIMEOUT = 6;
   private static final int SILENT_CHECKS_BEFORE_PING = 2;
 
   private final String address;
   private final ServerConnection connection;
   private final Scheduler scheduler;
-  private final long checkIntervalNanos;
-  private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private final Duration silenceTimeout;
+  private final Set<Consumer<ServerMonitor>> watchers = new LinkedHashSet<>();
+  private volatile HealthPeriod current = new HealthPeriod(Health.HEALTHY, 0);
+  private String lossReason = "";
+  private long lossNanos;
+  private long lastUseNanos;
   private boolean hasAnswered;
-  private boolean checking;
+  private boolean checkScheduled;
   private boolean pinging;
   private int silentCheckCount;
-  private long pingNanos;
-  private long lastProbeNanos;
-  private volatile long lastAnswerNanos;
-  private long storageFailingUntilNanos;
-  private long nextCopyNanos;
-  private volatile long demotedUntilNanos;
-  private volatile long recoveringUntilNanos;
-  private volatile long stalledUntilNanos;
-  private volatile boolean suspected;
+  private long lastPingNanos;
+  private long averagePingNanos;
+
+  /** When the retry budget will be full again. Each retry moves it by one probe interval. */
+  private long budgetFullNanos;
 
   ServerMonitor(
       String address, ServerConnection connection, Scheduler scheduler, Duration silenceTimeout) {
     this.address = address;
     this.connection = connection;
     this.scheduler = scheduler;
-    this.checkIntervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
-    this.demotedUntilNanos = scheduler.getNanoTime();
-    this.recoveringUntilNanos = demotedUntilNanos;
-    this.stalledUntilNanos = demotedUntilNanos;
-    this.lastAnswerNanos = demotedUntilNanos;
-    this.storageFailingUntilNanos = demotedUntilNanos;
-    this.nextCopyNanos = demotedUntilNanos;
+    this.silenceTimeout = silenceTimeout;
+    this.budgetFullNanos = scheduler.getNanoTime();
+    this.lastPingNanos = budgetFullNanos - PROBE_INTERVAL.toNanos();
   }
 
   String getAddress() {
@@ -74,103 +104,102 @@ final class ServerMonitor {
     return connection;
   }
 
-  boolean isSuspected() {
-    return suspected;
+  Health getHealth() {
+    HealthPeriod period = current;
+    return switch (period.health()) {
+      case RECOVERING, DEGRADED -> hasEnded(period) ? Health.HEALTHY : period.health();
+      case HEALTHY, SILENT, UNREACHABLE -> period.health();
+    };
   }
 
-  /** Returns whether another server recently answered a request that this one did not. */
-  boolean isDemoted() {
-    return scheduler.getNanoTime() - demotedUntilNanos < 0;
+  boolean isReachable() {
+    return current.health().isReachable();
   }
 
-  /** Returns whether the server returned so recently that its caches may be empty. */
-  boolean isRecovering() {
-    return !suspected && scheduler.getNanoTime() - recoveringUntilNanos < 0;
+  /** Returns the time since the server was lost, which has no limit if it has never answered. */
+  synchronized Duration measureOutage() {
+    return hasAnswered
+        ? Duration.ofNanos(scheduler.getNanoTime() - lossNanos)
+        : ChronoUnit.FOREVER.getDuration();
   }
 
-  /** Returns whether the server became silent so recently that it may only be stalled. */
-  boolean mayBeStalled() {
-    return suspected && scheduler.getNanoTime() - stalledUntilNanos < 0;
-  }
-
-  void extendRecovery() {
-    recoveringUntilNanos = scheduler.getNanoTime() + RECOVERY_PERIOD.toNanos();
-  }
-
-  void demoteServer() {
-    demotedUntilNanos = scheduler.getNanoTime() + DEMOTION_PERIOD.toNanos();
-  }
-
-  long getLastAnswerNanos() {
-    return lastAnswerNanos;
-  }
-
-  synchronized void recordStorageFailure() {
-    storageFailingUntilNanos = scheduler.getNanoTime() + STORAGE_FAILURE_PERIOD.toNanos();
+  synchronized String describeLoss() {
+    return address + " (" + lossReason + ")";
   }
 
   /**
-   * Returns whether the server should get a copy of a request that another live server holds or has
-   * failed. In an outage it gets only a few, or each server would work off the whole backlog.
+   * Takes one retry from the budget, for a copy of a request that another server holds or has
+   * failed. Only a copy that succeeds is refunded, so few are sent when all servers fail alike.
    */
-  synchronized boolean tryAdmitCopy() {
+  synchronized boolean tryAcquireRetry() {
     long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - storageFailingUntilNanos < 0 && nowNanos - nextCopyNanos < 0) {
+    long debtNanos = Math.max(0, budgetFullNanos - nowNanos) + PROBE_INTERVAL.toNanos();
+    if (debtNanos > RETRY_BUDGET * PROBE_INTERVAL.toNanos()) {
       return false;
     }
-    nextCopyNanos = nowNanos + PROBE_INTERVAL.toNanos();
+    budgetFullNanos = nowNanos + debtNanos;
     return true;
   }
 
-  /** Runs {@code watcher} once if the server becomes suspected before {@link #removeWatcher}. */
-  synchronized void addWatcher(Runnable watcher) {
-    watchers.add(watcher);
-    if (!checking) {
-      checking = true;
-      silentCheckCount = 0;
-      scheduleCheck();
-    }
+  synchronized void refundRetry() {
+    budgetFullNanos -= PROBE_INTERVAL.toNanos();
   }
 
-  synchronized void removeWatcher(Runnable watcher) {
+  /** Reports changes of health to {@code watcher}. A server with watchers must not be silent. */
+  synchronized void addWatcher(Consumer<ServerMonitor> watcher) {
+    if (watchers.isEmpty() && !pinging) {
+      silentCheckCount = 0;
+    }
+    watchers.add(watcher);
+    scheduleCheck();
+  }
+
+  synchronized void removeWatcher(Consumer<ServerMonitor> watcher) {
     watchers.remove(watcher);
   }
 
+  /** Reports a request that could have used this server, which keeps a lost one being pinged. */
+  void recordUse() {
+    if (!isReachable()) {
+      synchronized (this) {
+        lastUseNanos = scheduler.getNanoTime();
+        scheduleCheck();
+      }
+      probeIfDue();
+    }
+  }
+
+  /** Reports a response, or a failure that the server itself sent. */
   synchronized void recordAnswer() {
     hasAnswered = true;
-    lastAnswerNanos = scheduler.getNanoTime();
     silentCheckCount = 0;
+    if (current.health() == Health.SILENT) {
+      changeHealth(Health.RECOVERING);
+    }
   }
 
-  /** Sends the pending requests elsewhere, and all new ones until a ping succeeds. */
-  void suspectServer(String reason) {
-    List<Runnable> notified;
-    synchronized (this) {
-      if (!suspected) {
-        LOG.warn("Server {} is unreachable: {}", address, reason);
-        lastProbeNanos = scheduler.getNanoTime();
+  /** Reports a successful read, which starts the end of a recovery. */
+  void recordRead() {
+    if (getHealth() == Health.RECOVERING) {
+      synchronized (this) {
+        long endNanos = scheduler.getNanoTime() + WARM_UP_PERIOD.toNanos();
+        if (current.health() == Health.RECOVERING && endNanos - current.endNanos() < 0) {
+          current = new HealthPeriod(Health.RECOVERING, endNanos);
+        }
       }
-      suspected = true;
-      notified = List.copyOf(watchers);
-      watchers.clear();
     }
-    notified.forEach(Runnable::run);
   }
 
-  /**
-   * Pings a suspected server if a probe is due. Requests trigger it, so an idle client is silent.
-   */
-  void probeIfSuspected() {
-    if (!suspected) {
-      return;
+  synchronized void markDegraded() {
+    if (isReachable() && getHealth() != Health.DEGRADED) {
+      changeHealth(Health.DEGRADED);
     }
-    synchronized (this) {
-      if (scheduler.getNanoTime() - lastProbeNanos < PROBE_INTERVAL.toNanos()) {
-        return;
-      }
-      lastProbeNanos = scheduler.getNanoTime();
-    }
-    sendPing();
+  }
+
+  /** Also pings at once, since only the connection may have broken while this client was idle. */
+  void markUnreachable(Throwable failure) {
+    recordLoss(Health.UNREACHABLE, String.valueOf(failure.getMessage()));
+    scheduler.execute(this::probeIfDue);
   }
 
   /** Opens the connection ahead of a failover. */
@@ -183,70 +212,120 @@ final class ServerMonitor {
     sendPing();
   }
 
+  private boolean hasEnded(HealthPeriod period) {
+    return scheduler.getNanoTime() - period.endNanos() >= 0;
+  }
+
+  private synchronized void recordLoss(Health health, String reason) {
+    lossReason = reason;
+    if (isReachable()) {
+      LOG.warn("Server {} is unreachable: {}", address, reason);
+      lossNanos = scheduler.getNanoTime();
+      lastUseNanos = lossNanos;
+      scheduleCheck();
+    }
+    if (health.compareTo(current.health()) > 0) {
+      changeHealth(health);
+    }
+  }
+
+  private synchronized void changeHealth(Health health) {
+    current = new HealthPeriod(health, scheduler.getNanoTime() + health.period.toNanos());
+    List<Consumer<ServerMonitor>> notified = List.copyOf(watchers);
+    scheduler.execute(() -> notified.forEach(watcher -> watcher.accept(this)));
+  }
+
+  /** Requests ping more often than the timer does, because they act on the result. */
+  private void probeIfDue() {
+    synchronized (this) {
+      if (scheduler.getNanoTime() - lastPingNanos < PROBE_INTERVAL.toNanos() / 4) {
+        return;
+      }
+    }
+    sendPing();
+  }
+
   private void sendPing() {
     synchronized (this) {
       if (pinging) {
         return;
       }
       pinging = true;
+      lastPingNanos = scheduler.getNanoTime();
     }
-    long sentNanos = scheduler.getNanoTime();
-    var unused =
-        Futures.callOperation(connection::pingServer)
-            .whenComplete((answer, failure) -> finishPing(sentNanos, failure));
+    Futures.observeOutcome(
+        Futures.callOperation(
+            () ->
+                connection.pingServer(
+                    Comparators.max(CONNECT_TIMEOUT, silenceTimeout.multipliedBy(4)))),
+        unused -> recordPingAnswer(),
+        this::recordPingFailure);
   }
 
-  private void finishPing(long sentNanos, @Nullable Throwable failure) {
-    boolean answered =
-        failure == null || !RoutedCall.hasCode(failure, ServiceException.Code.SERVER_UNAVAILABLE);
-    synchronized (this) {
+  private synchronized void recordPingAnswer() {
+    pinging = false;
+    if (!isReachable()) {
+      changeHealth(Health.RECOVERING);
+    }
+    if (hasAnswered) {
+      // The cap keeps one long pause from slowing the next detection.
+      long sampleNanos =
+          Math.min(scheduler.getNanoTime() - lastPingNanos, silenceTimeout.toNanos());
+      averagePingNanos += (sampleNanos - averagePingNanos) / 4;
+    }
+    recordAnswer();
+  }
+
+  private synchronized void recordPingFailure(Throwable failure) {
+    if (failure instanceof ServiceException known && known.getCode() == Code.SERVER_UNAVAILABLE) {
       pinging = false;
-      if (answered) {
-        if (hasAnswered) {
-          // The cap keeps one long pause of the server from slowing the next detection.
-          long sample =
-              Math.min(
-                  scheduler.getNanoTime() - sentNanos, checkIntervalNanos * CHECKS_PER_TIMEOUT);
-          pingNanos += (sample - pingNanos) / 4;
-        }
-        if (suspected) {
-          extendRecovery();
-        }
-        suspected = false;
-        recordAnswer();
-      }
-    }
-    if (failure != null && !answered) {
-      suspectServer(String.valueOf(Futures.unwrapFailure(failure).getMessage()));
+      recordLoss(
+          current.health() == Health.SILENT ? Health.SILENT : Health.UNREACHABLE,
+          String.valueOf(failure.getMessage()));
+    } else {
+      recordPingAnswer();
     }
   }
 
-  private void scheduleCheck() {
-    scheduler.scheduleTask(Duration.ofNanos(checkIntervalNanos), this::checkSilence);
+  private synchronized void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      scheduler.scheduleTask(silenceTimeout.dividedBy(CHECKS_PER_TIMEOUT), this::runCheck);
+    }
+  }
+
+  private void runCheck() {
+    if (advanceHealth()) {
+      sendPing();
+    }
+  }
+
+  /** Applies the transitions that time causes, and returns whether a ping is due. */
+  private synchronized boolean advanceHealth() {
+    checkScheduled = false;
+    long nowNanos = scheduler.getNanoTime();
+    if (watchers.isEmpty() && (isReachable() || nowNanos - lastUseNanos > PROBE_PERIOD.toNanos())) {
+      return false;
+    }
+    scheduleCheck();
+    if (isReachable()) {
+      return countSilence();
+    }
+    if (current.health() == Health.SILENT && hasEnded(current)) {
+      changeHealth(Health.UNREACHABLE);
+    }
+    return nowNanos - lastPingNanos >= PROBE_INTERVAL.toNanos();
   }
 
   /** Counts checks instead of elapsed time, so that a pause of this process suspects no server. */
-  private void checkSilence() {
-    int checkCount;
-    long checkLimit;
-    synchronized (this) {
-      if (watchers.isEmpty()) {
-        checking = false;
-        return;
-      }
-      checkCount = ++silentCheckCount;
-      checkLimit =
-          CHECKS_PER_TIMEOUT
-              + (hasAnswered ? 2 * pingNanos : CONNECT_TIMEOUT.toNanos()) / checkIntervalNanos;
-      if (checkCount >= checkLimit && !suspected) {
-        stalledUntilNanos = scheduler.getNanoTime() + STALL_PERIOD.toNanos();
-      }
-      scheduleCheck();
+  private boolean countSilence() {
+    long intervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
+    long extraNanos = hasAnswered ? 2 * averagePingNanos : CONNECT_TIMEOUT.toNanos();
+    if (++silentCheckCount >= CHECKS_PER_TIMEOUT + extraNanos / intervalNanos) {
+      recordLoss(
+          Health.SILENT,
+          "no answer for %d ms".formatted(silentCheckCount * intervalNanos / 1_000_000));
     }
-    if (checkCount >= checkLimit) {
-      suspectServer("no answer for %d ms".formatted(checkLimit * checkIntervalNanos / 1_000_000));
-    } else if (checkCount >= SILENT_CHECKS_BEFORE_PING) {
-      sendPing();
-    }
+    return silentCheckCount >= SILENT_CHECKS_BEFORE_PING;
   }
 }

@@ -6,45 +6,48 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import io.tablelog.core.format.DataChange;
-import io.tablelog.core.message.ChangesRequest;
-import io.tablelog.core.message.ChangesResponse;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
-import io.tablelog.core.message.ConflictResponse;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.tablelog.core.routing.RoutedCall.CallSettings;
+import io.tablelog.core.routing.ServerMonitor.Health;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes one client's requests over a fixed set of servers. There is no election: a client that
- * hears nothing sends the same request to the next server. Thread-safe.
+ * Routes one client's requests over a fixed set of servers, which is empty in direct mode. There is
+ * no election: a client that hears nothing sends the same request to the next server. Thread-safe.
  */
 public final class ServerRouter {
-  private static final int MAX_ROUTE_COUNT = 10_000;
+  private static final int MAX_ROUTE_COUNT = 30_000;
   private static final int PRECONNECTED_SERVER_COUNT = 2;
 
-  /** A server reads and verifies a staged file list before it commits. */
-  private static final int STAGED_STALL_FACTOR = 5;
+  /** A waiting read holds about 1 KiB, so a client's take at most an eighth of the heap. */
+  private static final int MAX_WAITING_READ_COUNT =
+      Ints.saturatedCast(Runtime.getRuntime().maxMemory() / (8 << 10));
+
+  /** A route without a {@code readRank} carries the table's commits. */
+  private record RouteKey(String table, OptionalInt readRank) {}
 
   private final Scheduler scheduler;
   private final Map<String, ServerMonitor> members = new TreeMap<>();
-  private final @Nullable Supplier<TableService> directService;
-  private final List<TableService> servicesByReadRank;
+  private final @Nullable TableService directService;
+  private final int readServerCount;
   private final AtomicLong nextReadRank;
-  private final LoadingCache<String, TableRoute> routes =
+  private final AtomicInteger waitingReadCapacity = new AtomicInteger(MAX_WAITING_READ_COUNT);
+  private final LoadingCache<RouteKey, Route> routes =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_ROUTE_COUNT)
           .build(CacheLoader.from(this::createRoute));
@@ -53,20 +56,19 @@ public final class ServerRouter {
    * Creates a router.
    *
    * @param connections by address, spelled as in the servers' own member lists
-   * @param directService used while no server is reachable; null to fail instead
+   * @param directService used while no server is reachable; null to wait for one instead
    */
   public ServerRouter(
       Scheduler scheduler,
       Map<String, ? extends ServerConnection> connections,
-      @Nullable Supplier<TableService> directService,
+      @Nullable TableService directService,
       RoutingSettings settings) {
-    checkArgument(!connections.isEmpty(), "connections must not be empty");
+    checkArgument(
+        !connections.isEmpty() || directService != null,
+        "connections must not be empty without a directService");
     this.scheduler = scheduler;
     this.directService = directService;
-    this.servicesByReadRank =
-        IntStream.range(0, Math.min(settings.readServerCount(), connections.size()))
-            .<TableService>mapToObj(RoutedService::new)
-            .toList();
+    this.readServerCount = Ints.constrainToRange(connections.size(), 1, settings.readServerCount());
     this.nextReadRank = new AtomicLong(scheduler.nextRandomLong());
     connections.forEach(
         (address, connection) ->
@@ -75,156 +77,71 @@ public final class ServerRouter {
                 new ServerMonitor(address, connection, scheduler, settings.silenceTimeout())));
   }
 
-  /**
-   * Returns a service for one table handle. Its reads stay on one server: another could be behind
-   * the version that the handle has seen, and would have to read storage first. Handles that read
-   * from the same server get the same service.
-   */
-  public TableService createService() {
-    return servicesByReadRank.get(
-        Math.floorMod(nextReadRank.getAndIncrement(), servicesByReadRank.size()));
+  /** Returns a router that sends every request to {@code directService}. */
+  public static ServerRouter createDirect(Scheduler scheduler, TableService directService) {
+    return new ServerRouter(scheduler, Map.of(), directService, RoutingSettings.DEFAULT);
   }
 
-  private TableRoute createRoute(String table) {
+  /**
+   * Returns a service for one table handle, whose callers see no redirect and no retry-after. Its
+   * reads stay on one server: another could be behind the version that the handle has seen, and
+   * would have to read storage first.
+   *
+   * @param handleScheduler times the handle's deadlines and retries
+   * @param timeout applies to each request whose context has none
+   * @param describeDelay explains a timeout before which no attempt has failed
+   */
+  public TableService createService(
+      Scheduler handleScheduler, Duration timeout, Supplier<String> describeDelay) {
+    CallSettings settings =
+        new CallSettings(handleScheduler, timeout, directService, describeDelay);
+    OptionalInt readRank =
+        OptionalInt.of(Math.floorMod(nextReadRank.getAndIncrement(), readServerCount));
+    return new TableService() {
+      @Override
+      public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+        if (request instanceof TableRequest.Commit) {
+          Route route = routes.getUnchecked(new RouteKey(request.getTable(), OptionalInt.empty()));
+          return new RoutedCall<>(settings, route, request, scheduler.getCommitCallbackExecutor())
+              .startCall(context);
+        }
+        Route route = routes.getUnchecked(new RouteKey(request.getTable(), readRank));
+        warmPreferredServer(route, request);
+        return new RoutedCall<>(settings, route, request, scheduler.getReadCallbackExecutor())
+            .startCall(context);
+      }
+    };
+  }
+
+  private Route createRoute(RouteKey key) {
     List<ServerMonitor> ranks =
-        ServerRanking.rankServers(table, members.keySet()).stream()
+        ServerRanking.rankServers(key.table(), members.keySet()).stream()
             .map(address -> requireNonNull(members.get(address)))
             .toList();
-    scheduler.execute(
-        () ->
-            ranks.stream().limit(PRECONNECTED_SERVER_COUNT).forEach(ServerMonitor::openConnection));
-    return new TableRoute(ranks);
+    ranks.stream()
+        .limit(PRECONNECTED_SERVER_COUNT)
+        .forEach(server -> scheduler.execute(server::openConnection));
+    return key.readRank().isEmpty()
+        ? Route.createForCommits(ranks, scheduler)
+        : Route.createForReads(
+            ranks, key.readRank().getAsInt(), new RequestWindow(scheduler, waitingReadCapacity));
   }
 
-  private final class RoutedService implements TableService {
-    private final int readRank;
-
-    RoutedService(int readRank) {
-      this.readRank = readRank;
-    }
-
-    @Override
-    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-      TableRoute route = routes.getUnchecked(request.getTable());
-      DataChange data = request.getRecord().getEntry().getData();
-      boolean staged = data.getAdded().getPartsCount() + data.getRemoved().getPartsCount() > 0;
-      return new RoutedCall<>(
-              scheduler,
-              route.getCommitOrder(),
-              directService,
-              new CommitOperation(request, route, scheduler, scheduler.getNanoTime()))
-          .startCall(route.getCommitStallTimeout().multipliedBy(staged ? STAGED_STALL_FACTOR : 1));
-    }
-
-    @Override
-    public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-      return routeRead(request.getTable(), service -> service.checkConflicts(request));
-    }
-
-    @Override
-    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-      return routeRead(request.getTable(), service -> service.readSnapshot(request));
-    }
-
-    @Override
-    public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-      return routeRead(request.getTable(), service -> service.readChanges(request));
-    }
-
-    private <R> CompletableFuture<R> routeRead(
-        String table, Function<TableService, CompletableFuture<R>> call) {
-      TableRoute route = routes.getUnchecked(table);
-      List<ServerMonitor> order = route.getOrderFrom(readRank);
-      ServerMonitor preferred = order.get(0);
-      boolean isWarming = preferred.isRecovering() && order.size() > 1;
-      if (isWarming) {
-        order = Stream.concat(order.stream().skip(1), Stream.of(preferred)).toList();
-      }
-      CompletableFuture<R> response =
-          new RoutedCall<>(scheduler, order, directService, new ReadOperation<>(call))
-              .startCall(route.getReadStallTimeout());
-      if (isWarming) {
-        route
-            .getWarmingReads()
-            .sendCopy(scheduler, preferred, response, () -> call.apply(preferred.getConnection()));
-      }
-      return response;
-    }
-  }
-
-  private record CommitOperation(
-      CommitRequest request, TableRoute route, Scheduler scheduler, long startNanos)
-      implements RoutedCall.Operation<CommitResponse> {
-    @Override
-    public CompletableFuture<CommitResponse> sendToServer(
-        TableService server, RoutedCall.RedirectOptions options) {
-      return server.submitCommit(
-          request.toBuilder()
-              .addAllUnreachableServers(options.unreachableServers())
-              .addAllSlowServers(options.slowServers())
-              .setAcceptsRedirect(options.acceptsRedirect())
-              .build());
-    }
-
-    @Override
-    public CompletableFuture<CommitResponse> sendDirectly(TableService engines) {
-      return engines.submitCommit(request);
-    }
-
-    @Override
-    public String getRedirectAddress(CommitResponse response) {
-      return response.getRedirectAddress();
-    }
-
-    @Override
-    public boolean spillsOnOverload() {
-      // A second committer would compete for the same log keys, and lower the throughput.
-      return false;
-    }
-
-    @Override
-    public void recordResponder(ServerMonitor server, CommitResponse response) {
-      // A server that is cut off from storage still answers a repeated batch from memory.
-      if (!response.getAccepted().getDuplicate()) {
-        route.recordCommit(server, startNanos, scheduler.getNanoTime());
-      }
-    }
-
-    @Override
-    public boolean isProgressing(ServerMonitor server, Duration period) {
-      return route.hasCommittedSince(server, scheduler.getNanoTime() - period.toNanos());
-    }
-  }
-
-  private record ReadOperation<R>(Function<TableService, CompletableFuture<R>> call)
-      implements RoutedCall.Operation<R> {
-    @Override
-    public CompletableFuture<R> sendToServer(
-        TableService server, RoutedCall.RedirectOptions options) {
-      return call.apply(server);
-    }
-
-    @Override
-    public CompletableFuture<R> sendDirectly(TableService engines) {
-      return call.apply(engines);
-    }
-
-    @Override
-    public String getRedirectAddress(R response) {
-      return "";
-    }
-
-    @Override
-    public boolean spillsOnOverload() {
-      return true;
-    }
-
-    @Override
-    public void recordResponder(ServerMonitor server, R response) {}
-
-    @Override
-    public boolean isProgressing(ServerMonitor server, Duration period) {
-      return false;
+  /** Copies a read to a recovering server, which loads the table while a warm one still answers. */
+  private static void warmPreferredServer(Route route, TableRequest<?> read) {
+    ServerMonitor preferred = Iterables.getFirst(route.getServers(), null);
+    if (preferred != null
+        && preferred.getHealth() == Health.RECOVERING
+        && !preferred.equals(route.chooseServer(server -> false))
+        && preferred.tryAcquireRetry()) {
+      Futures.observeOutcome(
+          Futures.callOperation(
+              () -> preferred.getConnection().sendRequest(read, RequestContext.NONE)),
+          response -> {
+            preferred.refundRetry();
+            preferred.recordRead();
+          },
+          failure -> {});
     }
   }
 }

@@ -9,9 +9,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** A thread pool in which urgent tasks pass the others, unless those have waited for a second. */
+/** A thread pool with three priorities. A task is passed for a bounded time, so none starves. */
 final class BackgroundPool implements Executor {
   static final Duration MAX_YIELD = Duration.ofSeconds(1);
+
+  /** How long other tasks yield to scans. A checkpoint has hundreds of consecutive steps. */
+  private static final Duration MAX_YIELD_TO_SCANS = Duration.ofMillis(50);
 
   private record QueuedTask(long dueNanos, long number, Runnable task)
       implements Runnable, Comparable<QueuedTask> {
@@ -47,6 +50,10 @@ final class BackgroundPool implements Executor {
   @Override
   public void execute(Runnable task) {
     queueTask(MAX_YIELD.toNanos(), task);
+  }
+
+  void executeScan(Runnable task) {
+    queueTask(MAX_YIELD.minus(MAX_YIELD_TO_SCANS).toNanos(), task);
   }
 
   void executeUrgently(Runnable task) {

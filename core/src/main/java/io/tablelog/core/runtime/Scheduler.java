@@ -42,6 +42,23 @@ public interface Scheduler extends Executor {
     return getBackgroundExecutor();
   }
 
+  /** Returns a background executor for scans, whose priority is between the other two. */
+  default Executor getScanExecutor() {
+    return getBackgroundExecutor();
+  }
+
+  /**
+   * Returns the executor that delivers the results of reads to users, whose callbacks may block.
+   */
+  default Executor getReadCallbackExecutor() {
+    return this;
+  }
+
+  /** Like {@link #getReadCallbackExecutor}, for commits, which must not wait behind plans. */
+  default Executor getCommitCallbackExecutor() {
+    return this;
+  }
+
   /** Returns a future that completes after {@code delay}. */
   default CompletableFuture<Void> completeAfter(Duration delay) {
     CompletableFuture<Void> elapsed = new CompletableFuture<>();

@@ -25,6 +25,10 @@ public final class SystemScheduler implements Scheduler {
   private final ThreadPoolExecutor foreground = createForegroundPool();
   private final BackgroundPool background =
       new BackgroundPool(countThreads(2), createThreadFactory("background"), System::nanoTime);
+  private final Executor readCallbacks =
+      new CallbackPool(countThreads(1), createThreadFactory("read-callback"), timer);
+  private final Executor commitCallbacks =
+      new CallbackPool(countThreads(2), createThreadFactory("commit-callback"), timer);
   private final ThreadLocal<SplittableRandom> random;
 
   private SystemScheduler() {
@@ -79,6 +83,21 @@ public final class SystemScheduler implements Scheduler {
   @Override
   public Executor getUrgentExecutor() {
     return background::executeUrgently;
+  }
+
+  @Override
+  public Executor getScanExecutor() {
+    return background::executeScan;
+  }
+
+  @Override
+  public Executor getReadCallbackExecutor() {
+    return readCallbacks;
+  }
+
+  @Override
+  public Executor getCommitCallbackExecutor() {
+    return commitCallbacks;
   }
 
   private static int countThreads(int processorsPerThread) {

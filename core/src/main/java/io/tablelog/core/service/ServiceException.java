@@ -1,5 +1,7 @@
 package io.tablelog.core.service;
 
+import io.tablelog.storage.ObjectNotFoundException;
+import io.tablelog.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 
 /** A failed {@link TableService} call. */
@@ -20,7 +22,9 @@ public final class ServiceException extends RuntimeException {
     STORAGE_UNAVAILABLE,
     /** The server did not answer. Retry on another. */
     SERVER_UNAVAILABLE,
-    /** A corrupt log, an unsupported format or store, or a defect. Retrying does not help. */
+    /** The caller stopped waiting. */
+    CANCELLED,
+    /** A corrupt log, an unsupported format or store, or a defect. Only another server may help. */
     INTERNAL
   }
 
@@ -33,6 +37,28 @@ public final class ServiceException extends RuntimeException {
   public ServiceException(Code code, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.code = code;
+  }
+
+  public static ServiceException createCancellation() {
+    return new ServiceException(Code.CANCELLED, "The request was cancelled");
+  }
+
+  /** Returns whether the same request may succeed later. */
+  public boolean isTransient() {
+    return code == Code.OVERLOADED
+        || code == Code.STORAGE_UNAVAILABLE
+        || code == Code.SERVER_UNAVAILABLE;
+  }
+
+  /** Returns whether storage refused this process, as for its credentials, clock or disk space. */
+  public boolean isStorageRefusal() {
+    return getCause() instanceof StorageException cause
+        && !cause.isRetryable()
+        && !(cause instanceof ObjectNotFoundException);
+  }
+
+  public ServiceException withCode(Code nextCode) {
+    return new ServiceException(nextCode, String.valueOf(getMessage()), getCause());
   }
 
   public Code getCode() {

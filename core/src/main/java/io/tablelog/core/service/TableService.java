@@ -18,15 +18,26 @@ public interface TableService {
   /** The longest time for which one reservation may delay other writers. */
   Duration MAX_RESERVATION = Duration.ofMinutes(2);
 
+  /** Serves any request. The other methods call this one without a deadline of their own. */
+  <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context);
+
   /** Appends the request's record to the log, unless it is a duplicate or must be refused. */
-  CompletableFuture<CommitResponse> submitCommit(CommitRequest request);
+  default CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+    return sendRequest(new TableRequest.Commit(request), RequestContext.NONE);
+  }
 
   /** Reports whether the request's read set or removals already conflict. Writes nothing. */
-  CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request);
+  default CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+    return sendRequest(new TableRequest.ConflictCheck(request), RequestContext.NONE);
+  }
 
   /** Describes one version and, optionally, a page of its files. */
-  CompletableFuture<ReadResponse> readSnapshot(ReadRequest request);
+  default CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+    return sendRequest(new TableRequest.SnapshotRead(request, false), RequestContext.NONE);
+  }
 
   /** Returns a page of entries. */
-  CompletableFuture<ChangesResponse> readChanges(ChangesRequest request);
+  default CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+    return sendRequest(new TableRequest.ChangesRead(request), RequestContext.NONE);
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.service.RequestContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,6 +52,6 @@ final class LargeRequestBudgetTest {
         .getDataBuilder()
         .getAddedBuilder()
         .setInlineFiles(ByteString.copyFrom(new byte[inlineByteCount]));
-    return new PendingCommit(request.build());
+    return new PendingCommit(request.build(), RequestContext.NONE);
   }
 }

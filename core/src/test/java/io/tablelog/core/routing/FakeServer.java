@@ -11,8 +11,11 @@ import io.tablelog.core.message.ConflictResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.ManualScheduler;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableBackend;
+import io.tablelog.core.service.TableRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +24,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A server whose state a test sets. Its answers carry {@code id} as their version. */
-final class FakeServer implements ServerConnection {
+final class FakeServer implements ServerConnection, TableBackend {
   final List<CommitRequest> commits = new ArrayList<>();
   int readCount;
   int pingCount;
+  int window = RequestWindow.DEFAULT_SIZE;
+  RequestContext lastContext;
   boolean paused;
   Code failureCode;
   Duration latency = Duration.ofMillis(60);
@@ -52,7 +57,7 @@ final class FakeServer implements ServerConnection {
   }
 
   @Override
-  public CompletableFuture<Void> pingServer() {
+  public CompletableFuture<Void> pingServer(Duration timeout) {
     pingCount++;
     return answerAfter(
         Duration.ofMillis(1),
@@ -61,25 +66,35 @@ final class FakeServer implements ServerConnection {
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
+  public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+    lastContext = context;
+    context.advertiseWindow(window);
+    return request.dispatchRequest(this, context);
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
     commits.add(request);
     return answerAfter(latency, failureCode, () -> responder.apply(request));
   }
 
   @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
+  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, RequestContext context) {
     readCount++;
     return answerAfter(
         latency, failureCode, () -> ReadResponse.newBuilder().setVersion(id).build());
   }
 
   @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
+  public CompletableFuture<ConflictResponse> checkConflicts(
+      CommitRequest request, RequestContext context) {
     return answerAfter(latency, failureCode, ConflictResponse::getDefaultInstance);
   }
 
   @Override
-  public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
+  public CompletableFuture<ChangesResponse> readChanges(
+      ChangesRequest request, RequestContext context) {
     return answerAfter(latency, failureCode, ChangesResponse::getDefaultInstance);
   }
 

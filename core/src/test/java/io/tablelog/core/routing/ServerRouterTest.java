@@ -3,9 +3,12 @@ package io.tablelog.core.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableService;
@@ -20,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** All times are virtual. Server ids equal their ranks. */
 class ServerRouterTest {
@@ -38,10 +43,9 @@ class ServerRouterTest {
       new ServerRouter(
           scheduler,
           IntStream.range(0, 3).boxed().collect(Collectors.toMap(addresses::get, servers::get)),
-          () -> direct,
+          direct,
           RoutingSettings.DEFAULT);
-  private final TableService service =
-      new RetryingTableService(router.createService(), scheduler, Duration.ofSeconds(30), () -> "");
+  private final TableService service = createService();
 
   @BeforeEach
   void createRouter() {
@@ -61,12 +65,6 @@ class ServerRouterTest {
           .isEqualTo(ranks);
     }
     assertThat(committers).hasSameElementsAs(members);
-  }
-
-  @Test
-  void returnsOneServiceForEachReadServer() {
-    assertThat(Stream.generate(router::createService).limit(10).distinct())
-        .hasSize(RoutingSettings.DEFAULT.readServerCount());
   }
 
   @Test
@@ -121,7 +119,7 @@ class ServerRouterTest {
   @Test
   void suspectsNoServerAfterAPauseOfTheClient() {
     servers.get(0).latency = Duration.ofMillis(200);
-    CompletableFuture<CommitResponse> response = router.createService().submitCommit(COMMIT);
+    CompletableFuture<CommitResponse> response = createService().submitCommit(COMMIT);
     scheduler.pauseFor(Duration.ofSeconds(1));
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(response).isCompletedWithValue(servers.get(0).createAcceptance());
@@ -133,8 +131,7 @@ class ServerRouterTest {
     servers.get(0).latency = Duration.ofHours(1);
     assertThat(commitWithin(600)).isEqualTo(1);
     assertThat(commitWithin(65)).isEqualTo(1);
-    assertThat(
-            List.of(readWithin(router.createService(), 65), readWithin(router.createService(), 65)))
+    assertThat(List.of(readWithin(createService(), 65), readWithin(createService(), 65)))
         .containsOnly(1L);
   }
 
@@ -164,9 +161,7 @@ class ServerRouterTest {
     assertThat(commitWithin(200)).isEqualTo(DIRECT_ID);
     servers.forEach(server -> server.failureCode = null);
     scheduler.runFor(Duration.ofSeconds(1));
-    assertThat(commitWithin(200))
-        .as("the request that triggers the probes does not wait")
-        .isEqualTo(DIRECT_ID);
+    assertThat(commitWithin(200)).isEqualTo(0);
     assertThat(commitWithin(65)).isEqualTo(0);
   }
 
@@ -241,7 +236,7 @@ class ServerRouterTest {
   @Test
   void spreadsHandlesOverTheReadServersAndKeepsEachOnOne() {
     for (int handle = 0; handle < 10; handle++) {
-      TableService reader = router.createService();
+      TableService reader = createService();
       assertThat(readWithin(reader, 65)).isEqualTo(readWithin(reader, 65));
     }
     assertThat(servers).extracting(server -> server.readCount).containsExactly(10, 10, 0);
@@ -287,7 +282,9 @@ class ServerRouterTest {
   void endsTheRecoveryOfAServerThatKeepsRefusingCopies() {
     TableService reader = restartServerOfReader();
     servers.get(0).failureCode = Code.OVERLOADED;
-    for (int second = 0; second < WarmingReads.MAX_FAILURE_PERIOD.toSeconds() + 10; second++) {
+    for (int second = 0;
+        second < ServerMonitor.Health.RECOVERING.period.toSeconds() + 10;
+        second++) {
       assertThat(readWithin(reader, 1000)).isEqualTo(1);
     }
     servers.get(0).failureCode = null;
@@ -311,11 +308,120 @@ class ServerRouterTest {
     assertThat(servers).extracting(server -> server.commits.size()).containsExactly(1, 0, 0);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"STORAGE_UNAVAILABLE", "INTERNAL"})
+  void passesOverAServerThatFailsByItself(Code code) {
+    servers.get(0).failureCode = code;
+    servers.get(1).redirectTo(addresses.get(0));
+
+    assertThat(commitWithin(65)).isEqualTo(1);
+  }
+
+  @Test
+  void failsAtOnceIfTwoServersReportAnInternalError() {
+    servers.forEach(server -> server.failureCode = Code.INTERNAL);
+
+    assertThatThrownBy(() -> commitWithin(5)).hasMessageContaining("INTERNAL");
+    assertThat(servers).extracting(server -> server.commits.size()).containsExactly(1, 1, 0);
+  }
+
+  @Test
+  void sendsTheRemainingTimeoutAndCancelsTheAttemptThatLost() {
+    servers.get(0).paused = true;
+
+    assertThat(commitWithin(450)).isEqualTo(1);
+
+    assertThat(servers.get(0).lastContext.isCancelled()).isTrue();
+    assertThat(servers.get(1).lastContext.findTimeout()).contains(Duration.ofMillis(29_550));
+  }
+
+  @Test
+  void cancelsAllAttemptsAtTheDeadline() {
+    servers.forEach(server -> server.latency = Duration.ofHours(1));
+
+    assertThatThrownBy(() -> readWithin(service, 30_000))
+        .hasMessageContaining("timeout of 30000 ms");
+
+    assertThat(servers.subList(0, 2)).allMatch(server -> server.lastContext.isCancelled());
+  }
+
+  @Test
+  void keepsABacklogBeyondTheAdvertisedWindowInTheClientButNotARenewal() {
+    servers.get(0).window = 10;
+    assertThat(commitWithin(65)).isEqualTo(0);
+    servers.get(0).commits.clear();
+
+    List<CompletableFuture<CommitResponse>> backlog =
+        Stream.generate(() -> service.submitCommit(COMMIT)).limit(1000).toList();
+    assertThat(servers.get(0).commits).hasSize(10);
+    CommitRequest.Builder renewal = COMMIT.toBuilder();
+    renewal.getRecordBuilder().getRenewLeaseBuilder().setLeaseId(1);
+    assertThat(awaitResult(service.submitCommit(renewal.build()), 65).hasAccepted()).isTrue();
+
+    scheduler.runFor(Duration.ofSeconds(6));
+    assertThat(backlog).allMatch(CompletableFuture::isDone);
+    assertThat(servers).extracting(server -> server.commits.size()).containsExactly(1001, 0, 0);
+  }
+
+  @Test
+  void cancelsADirectCommitWhenAServerReturns() {
+    servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
+    direct.paused = true;
+    scheduler.scheduleTask(Duration.ofSeconds(7), () -> servers.get(0).failureCode = null);
+
+    assertThat(commitWithin(7700)).isEqualTo(0);
+
+    assertThat(direct.lastContext.isCancelled()).isTrue();
+  }
+
+  @Test
+  void reportsNoRestartedServerAsUnreachableAfterAnIdlePeriod() {
+    servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
+    assertThat(commitWithin(200)).isEqualTo(DIRECT_ID);
+    scheduler.runFor(Duration.ofSeconds(7));
+    servers.forEach(server -> server.failureCode = null);
+    scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThat(commitWithin(65)).isEqualTo(0);
+
+    assertThat(Iterables.getLast(servers.get(0).commits).getUnreachableServersList()).isEmpty();
+  }
+
+  @Test
+  void stopsProbingALostServerWhenIdle() {
+    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(commitWithin(65)).isEqualTo(1);
+
+    scheduler.runFor(Duration.ofMinutes(2));
+
+    assertThat(scheduler.countTasks()).isZero();
+  }
+
+  @Test
+  void plansDirectlyOnlyAfterALongOutageAndScansWidelyOnlyAfterHalfOfTheTimeout() {
+    servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
+    ReadRequest plan = READ.toBuilder().setPredicate(PredicateProto.getDefaultInstance()).build();
+
+    CompletableFuture<ReadResponse> first = service.readSnapshot(plan);
+    scheduler.runFor(RoutingPass.PLAN_FALLBACK_DELAY);
+    assertThat(direct.readCount).isZero();
+    assertThat(awaitResult(first, 200).getVersion()).isEqualTo(DIRECT_ID);
+    assertThatThrownBy(direct.lastContext::checkWideScan).hasMessageContaining("file index");
+
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(awaitResult(service.readSnapshot(plan), 200).getVersion()).isEqualTo(DIRECT_ID);
+    direct.lastContext.checkWideScan();
+  }
+
   @Test
   void sendsNothingWhileIdle() {
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(scheduler.countTasks()).isZero();
     assertThat(servers).extracting(server -> server.pingCount).containsExactly(1, 1, 0);
+  }
+
+  private TableService createService() {
+    return router.createService(scheduler, Duration.ofSeconds(30), () -> "");
   }
 
   private long commitWithin(long milliseconds) {
@@ -335,7 +441,7 @@ class ServerRouterTest {
   /** Returns a handle whose reads moved from server 0 to server 1 while server 0 restarted. */
   private TableService restartServerOfReader() {
     TableService reader =
-        Stream.generate(router::createService)
+        Stream.generate(() -> router.createService(scheduler, Duration.ofSeconds(1), () -> ""))
             .filter(candidate -> readWithin(candidate, 65) == 0)
             .findFirst()
             .orElseThrow();

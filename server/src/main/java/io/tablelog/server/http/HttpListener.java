@@ -29,7 +29,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +61,7 @@ public final class HttpListener {
 
   private final HttpServer server;
   private final Supplier<AccessPolicy> policy;
-  private final BooleanSupplier isReady;
+  private final Supplier<Optional<String>> readinessProblem;
   private final ExecutorService threads = createThreads(MAX_THREAD_COUNT);
   private final List<Mount> mounts = new CopyOnWriteArrayList<>();
 
@@ -73,10 +72,10 @@ public final class HttpListener {
       InetSocketAddress address,
       Optional<TlsFiles> tls,
       Supplier<AccessPolicy> policy,
-      BooleanSupplier isReady)
+      Supplier<Optional<String>> readinessProblem)
       throws IOException {
     this.policy = policy;
-    this.isReady = isReady;
+    this.readinessProblem = readinessProblem;
     if (tls.isPresent()) {
       HttpsConfigurator configurator = new HttpsConfigurator(tls.get().createSslContext());
       HttpsServer secureServer = HttpsServer.create(address, BACKLOG);
@@ -93,9 +92,10 @@ public final class HttpListener {
         exchange ->
             sendResponse(
                 exchange,
-                isReady.getAsBoolean()
-                    ? HttpResponse.ofText(200, "ready\n")
-                    : HttpResponse.ofText(503, "starting or draining\n")));
+                readinessProblem
+                    .get()
+                    .map(problem -> HttpResponse.ofText(503, problem + "\n"))
+                    .orElse(HttpResponse.ofText(200, "ready\n"))));
   }
 
   /** Accepts connections. Mount all endpoints first, since a missing one would answer 404. */
@@ -163,7 +163,7 @@ public final class HttpListener {
       sendResponse(
           exchange,
           HttpResponse.ofError(401, "NotAuthorizedException", "The token is missing or unknown"));
-    } else if (!isReady.getAsBoolean() || !mount.permits().tryAcquire()) {
+    } else if (readinessProblem.get().isPresent() || !mount.permits().tryAcquire()) {
       sendResponse(
           exchange,
           HttpResponse.ofError(
@@ -234,7 +234,7 @@ public final class HttpListener {
       case INVALID_REQUEST -> HttpResponse.ofError(400, "BadRequestException", message);
       case PERMISSION_DENIED -> HttpResponse.ofError(403, "ForbiddenException", message);
       case VERSION_UNAVAILABLE -> HttpResponse.ofError(404, "NotFoundException", message);
-      case OVERLOADED, STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE ->
+      case CANCELLED, OVERLOADED, STORAGE_UNAVAILABLE, SERVER_UNAVAILABLE ->
           HttpResponse.ofError(503, "ServiceUnavailableException", message);
       case INTERNAL -> {
         LOG.error("An HTTP request failed", failure);

@@ -93,7 +93,8 @@ public final class Standby implements AutoCloseable {
     if (candidates.hasNext()) {
       String peer = candidates.next();
       Futures.observeOutcome(
-          Futures.callOperation(() -> requireNonNull(peers.get(peer)).followTable(table)),
+          Futures.callOperation(
+              () -> requireNonNull(peers.get(peer)).followTable(table, ANNOUNCE_INTERVAL)),
           unused -> {},
           failure -> {
             LOG.debug("Server {} does not follow table {}", peer, table, failure);

@@ -1,6 +1,7 @@
 package io.tablelog.server.request;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.tablelog.core.admission.AdmissionControl;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -11,11 +12,14 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Caller;
-import io.tablelog.core.service.LeaseRenewals;
+import io.tablelog.core.service.RequestClass;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableBackend;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import io.tablelog.server.metrics.ServerMetrics;
 import java.time.Duration;
@@ -23,10 +27,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,19 +44,19 @@ public final class RequestGate {
   private final ServerLimits limits;
   private final ServerMetrics metrics;
   private final Scheduler scheduler;
-  private final AtomicInteger pendingCommitCount = new AtomicInteger();
-  private final AtomicInteger pendingReadCount = new AtomicInteger();
+  private final Readiness readiness;
+  private final AdmissionControl admission;
 
   /** For each principal, when its requests so far would end if they arrived at the limit. */
   private final Map<String, AtomicLong> rateDeadlineNanos = new ConcurrentHashMap<>();
 
   private final RateLimiter logLimiter = RateLimiter.create(1);
-  private volatile boolean open;
 
-  /** Creates a closed gate. {@code planListener} gets the table of each plan that succeeds. */
+  /** Creates a gate. {@code planListener} gets the table of each plan that succeeds. */
   public RequestGate(
       TableService engines,
       Consumer<String> planListener,
+      Readiness readiness,
       ServerLimits limits,
       ServerMetrics metrics,
       Scheduler scheduler) {
@@ -63,26 +65,30 @@ public final class RequestGate {
     this.limits = limits;
     this.metrics = metrics;
     this.scheduler = scheduler;
+    this.readiness = readiness;
+    admission =
+        new AdmissionControl(scheduler, limits.maxPendingCount(), limits.maxBufferedByteCount());
     metrics.addGauge(
-        "tablelog_pending_commits", "Commit requests in progress.", pendingCommitCount::get);
+        "tablelog_pending_commits",
+        "Commit requests in progress.",
+        () -> admission.countRequests(RequestClass.RENEWAL, RequestClass.COMMIT));
     metrics.addGauge(
-        "tablelog_pending_reads", "Other requests in progress.", pendingReadCount::get);
+        "tablelog_pending_reads",
+        "Other requests in progress.",
+        () -> admission.countRequests(RequestClass.READ, RequestClass.SCAN));
+    metrics.addGauge(
+        "tablelog_buffered_bytes",
+        "Memory charged to the requests in progress.",
+        admission::countBytes);
   }
 
-  /** While the gate is closed, clients are sent to another server. */
-  public void setOpen(boolean open) {
-    this.open = open;
+  public Readiness getReadiness() {
+    return readiness;
   }
 
-  public boolean isOpen() {
-    return open;
-  }
-
-  /** Throws a {@link ServiceException} while the gate is closed. */
-  public void checkOpen() {
-    if (!open) {
-      throw new ServiceException(Code.SERVER_UNAVAILABLE, "The server is starting or draining");
-    }
+  /** Returns the source of permits. A transport takes one before it reads a request. */
+  public AdmissionControl getAdmission() {
+    return admission;
   }
 
   /** Throws a {@link ServiceException} unless {@code caller} may send a request now. */
@@ -92,7 +98,7 @@ public final class RequestGate {
   }
 
   private void checkAccess(Caller caller, String table, Right right) {
-    checkOpen();
+    readiness.checkReady();
     try {
       TableNames.validateName(table);
     } catch (IllegalArgumentException invalid) {
@@ -131,6 +137,11 @@ public final class RequestGate {
         cause instanceof ServiceException known
             ? known
             : new ServiceException(Code.INTERNAL, cause.toString(), cause);
+    if (failure.isStorageRefusal()) {
+      // The cause may be local to this server, so the client should try another, or again later.
+      readiness.probeStorage();
+      failure = failure.withCode(Code.STORAGE_UNAVAILABLE);
+    }
     metrics.recordFailure(method, failure.getCode());
     if ((failure.getCode() == Code.INTERNAL || failure.getCode() == Code.STORAGE_UNAVAILABLE)
         && logLimiter.tryAcquire()) {
@@ -143,7 +154,7 @@ public final class RequestGate {
     return failure;
   }
 
-  private final class GuardedService implements TableService {
+  private final class GuardedService implements TableBackend {
     private final Caller caller;
 
     GuardedService(Caller caller) {
@@ -151,112 +162,66 @@ public final class RequestGate {
     }
 
     @Override
-    public CompletableFuture<CommitResponse> submitCommit(CommitRequest request) {
-      if (LeaseRenewals.isPlainRenewal(request)) {
-        // Each table's engine bounds its pending renewals.
-        return measureRequest(
-            "commit",
-            () -> {
-              checkAccess(caller, request.getTable(), Right.getRequiredRight(request));
-              return engines.submitCommit(caller.authorizeRequest(request));
-            });
-      }
-      return serveRequest(
-          "commit",
-          request.getTable(),
-          Right.getRequiredRight(request),
-          pendingCommitCount,
-          () ->
-              request.getRecord().hasEntry()
-                  ? commitEntry(caller.authorizeRequest(request))
-                  : engines.submitCommit(caller.authorizeRequest(request)));
-    }
-
-    @Override
-    public CompletableFuture<ConflictResponse> checkConflicts(CommitRequest request) {
-      return serveRequest(
-          "check_conflicts",
-          request.getTable(),
-          Right.WRITE,
-          pendingReadCount,
-          () -> engines.checkConflicts(request));
-    }
-
-    @Override
-    public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request) {
-      return serveRequest(
-          "read",
-          request.getTable(),
-          Right.READ,
-          pendingReadCount,
-          () ->
-              engines
-                  .readSnapshot(request)
-                  .thenApply(
-                      response -> {
-                        if (!request.hasPredicate()) {
-                          return response.toBuilder().setCallerRights(caller.toProto()).build();
-                        }
-                        planListener.accept(request.getTable());
-                        return response;
-                      }));
-    }
-
-    @Override
-    public CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
-      return serveRequest(
-          "read_changes",
-          request.getTable(),
-          Right.READ,
-          pendingReadCount,
-          () -> engines.readChanges(request));
-    }
-
-    private CompletableFuture<CommitResponse> commitEntry(CommitRequest request) {
+    public CompletableFuture<CommitResponse> submitCommit(
+        CommitRequest request, RequestContext context) {
       long startNanos = scheduler.getNanoTime();
-      return engines
-          .submitCommit(request)
+      CommitRequest authorized = caller.authorizeRequest(request);
+      return serveRequest(new TableRequest.Commit(authorized), context)
           .thenApply(
               response -> {
-                metrics.recordEntry(
-                    request.getTable(),
-                    request.getRecord().getEntry(),
-                    response,
-                    scheduler.getNanoTime() - startNanos);
+                if (authorized.getRecord().hasEntry()) {
+                  metrics.recordEntry(
+                      authorized.getTable(),
+                      authorized.getRecord().getEntry(),
+                      response,
+                      scheduler.getNanoTime() - startNanos);
+                }
                 return response;
               });
     }
 
-    private <R> CompletableFuture<R> serveRequest(
-        String method,
-        String table,
-        Right right,
-        AtomicInteger pendingCount,
-        Supplier<CompletableFuture<R>> call) {
-      return measureRequest(
-              method,
-              () -> {
-                if (pendingCount.incrementAndGet() > limits.maxPendingCount()) {
-                  throw new ServiceException(
-                      Code.OVERLOADED,
-                      "The server has %d pending requests".formatted(limits.maxPendingCount()));
-                }
-                checkAdmission(caller, table, right);
-                return call.get();
-              })
-          .whenComplete((response, failure) -> pendingCount.decrementAndGet());
+    @Override
+    public CompletableFuture<ConflictResponse> checkConflicts(
+        CommitRequest request, RequestContext context) {
+      return serveRequest(new TableRequest.ConflictCheck(request), context);
     }
 
-    private <R> CompletableFuture<R> measureRequest(
-        String method, Supplier<CompletableFuture<R>> call) {
+    @Override
+    public CompletableFuture<ReadResponse> readSnapshot(
+        ReadRequest request, RequestContext context) {
+      return serveRequest(new TableRequest.SnapshotRead(request, false), context)
+          .thenApply(
+              response -> {
+                if (!request.hasPredicate()) {
+                  return response.toBuilder().setCallerRights(caller.toProto()).build();
+                }
+                planListener.accept(request.getTable());
+                return response;
+              });
+    }
+
+    @Override
+    public CompletableFuture<ChangesResponse> readChanges(
+        ChangesRequest request, RequestContext context) {
+      return serveRequest(new TableRequest.ChangesRead(request), context);
+    }
+
+    private <R> CompletableFuture<R> serveRequest(TableRequest<R> request, RequestContext context) {
       long startNanos = scheduler.getNanoTime();
-      return Futures.callOperation(call)
+      return Futures.callOperation(
+              () -> {
+                checkAccess(caller, request.getTable(), request.getRequiredRight());
+                if (request.getRequestClass() != RequestClass.RENEWAL) {
+                  checkRate(caller);
+                }
+                return engines.sendRequest(request, context);
+              })
           .handle(
               (response, failure) -> {
                 if (failure != null) {
-                  throw reportFailure(method, failure);
+                  throw reportFailure(request.getMethodName(), failure);
                 }
-                metrics.recordAnswer(method, scheduler.getNanoTime() - startNanos);
+                metrics.recordAnswer(request.getMethodName(), scheduler.getNanoTime() - startNanos);
                 return response;
               });
     }

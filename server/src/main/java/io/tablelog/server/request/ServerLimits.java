@@ -5,13 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * The bounds beyond which a server answers "overloaded" at once.
  *
- * @param maxPendingCount for commits, and separately for all other requests
- * @param maxBufferedByteCount for large requests and responses in transit
+ * @param maxPendingCount for the commits of all tables; reads get a quarter as many
+ * @param maxBufferedByteCount for the requests and responses of each request class
  * @param maxRequestsPerSecond for each principal
  */
 public record ServerLimits(
     int maxPendingCount, long maxBufferedByteCount, int maxRequestsPerSecond) {
-  private static final int HEAP_BYTES_PER_PENDING_REQUEST = 64 << 10;
+  private static final int HEAP_BYTES_PER_PENDING_REQUEST = 32 << 10;
+
+  /** One table's windows add up to a quarter of this, which a processor commits in about 0.4 s. */
+  private static final long PENDING_REQUESTS_PER_PROCESSOR = 16_384;
 
   public ServerLimits {
     checkArgument(maxPendingCount > 0, "maxPendingCount=%s must be positive", maxPendingCount);
@@ -21,12 +24,15 @@ public record ServerLimits(
         maxRequestsPerSecond > 0, "maxRequestsPerSecond=%s must be positive", maxRequestsPerSecond);
   }
 
-  /** Returns limits that fit this JVM's heap. */
+  /** Returns limits that fit this JVM's heap and processors. */
   public static ServerLimits computeDefaults() {
-    long heapByteCount = Runtime.getRuntime().maxMemory();
+    Runtime runtime = Runtime.getRuntime();
     return new ServerLimits(
-        (int) Math.min(50_000, heapByteCount / HEAP_BYTES_PER_PENDING_REQUEST),
-        heapByteCount / 8,
+        (int)
+            Math.min(
+                runtime.availableProcessors() * PENDING_REQUESTS_PER_PROCESSOR,
+                runtime.maxMemory() / HEAP_BYTES_PER_PENDING_REQUEST),
+        runtime.maxMemory() / 16,
         200_000);
   }
 }

@@ -1,20 +1,23 @@
 package io.tablelog.server.rpc;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.Message;
 import io.grpc.DecompressorRegistry;
 import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCalls;
 import io.grpc.util.MutableHandlerRegistry;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.protocol.Acknowledgement;
 import io.tablelog.protocol.TablesGrpc;
 import io.tablelog.protocol.Wire;
@@ -28,15 +31,17 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves the table service over gRPC. */
 public final class RpcListener {
-  private static final int MAX_CALLS_PER_CONNECTION = 20_000;
+
+  private static final int MIN_CALLS_PER_CONNECTION = 20_000;
+  private static final int MAX_CONTROL_BYTE_COUNT = 1024;
   private static final Duration MIN_KEEP_ALIVE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
 
@@ -63,19 +68,22 @@ public final class RpcListener {
             ? TlsServerCredentials.create(
                 tls.get().certificateChain().toFile(), tls.get().privateKey().toFile())
             : InsecureServerCredentials.create();
-    BufferBudget budget = new BufferBudget(limits.maxBufferedByteCount());
-    metrics.addGauge(
-        "tablelog_buffered_bytes", "Bytes of large messages in transit.", budget::getUsedByteCount);
+
     this.server =
         NettyServerBuilder.forAddress(address, credentials)
             // Handlers never block, so they run on the transport's threads.
             .directExecutor()
             .fallbackHandlerRegistry(handlers)
-            .addStreamTracerFactory(budget)
-            // The budget counts bytes as they arrive, which compression would defeat.
+            .addStreamTracerFactory(CallTracer.FACTORY)
+            // Admission counts bytes as they arrive, which compression would defeat.
             .decompressorRegistry(DecompressorRegistry.emptyInstance())
             .maxInboundMessageSize(Wire.MAX_REQUEST_BYTE_COUNT)
-            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+
+            // Above any window, so that pings and renewals never wait for a stream.
+            .maxConcurrentCallsPerConnection(
+                Math.max(MIN_CALLS_PER_CONNECTION, limits.maxPendingCount()))
+            // A connection that sends nothing must not keep its file descriptor for long.
+            .handshakeTimeout(MIN_KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .permitKeepAliveTime(MIN_KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .keepAliveTime(KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .build()
@@ -96,55 +104,49 @@ public final class RpcListener {
         ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
             .addMethod(
                 TablesGrpc.getCommitMethod(),
-                requireCaller(
-                    (caller, request) ->
-                        gate.createService(caller)
-                            .submitCommit(
-                                request.toBuilder()
-                                    .setCapabilities(request.getCapabilities())
-                                    .build())))
+                serveTable(
+                    gate,
+                    request ->
+                        new TableRequest.Commit(
+                            request.toBuilder()
+                                .setCapabilities(request.getCapabilities())
+                                .build())))
             .addMethod(
                 TablesGrpc.getCheckConflictsMethod(),
-                requireCaller(
-                    (caller, request) ->
-                        gate.createService(caller)
-                            .checkConflicts(
-                                request.toBuilder()
-                                    .setCapabilities(request.getCapabilities())
-                                    .build())))
+                serveTable(
+                    gate,
+                    request ->
+                        new TableRequest.ConflictCheck(
+                            request.toBuilder()
+                                .setCapabilities(request.getCapabilities())
+                                .build())))
             .addMethod(
                 TablesGrpc.getReadMethod(),
-                requireCaller(
-                    (caller, request) ->
-                        gate.createService(caller)
-                            .readSnapshot(
-                                request.toBuilder()
-                                    .setCapabilities(request.getCapabilities())
-                                    .build())))
+                serveTable(
+                    gate,
+                    request ->
+                        new TableRequest.SnapshotRead(
+                            request.toBuilder().setCapabilities(request.getCapabilities()).build(),
+                            false)))
             .addMethod(
                 TablesGrpc.getReadChangesMethod(),
-                requireCaller(
-                    (caller, request) ->
-                        gate.createService(caller)
-                            .readChanges(
-                                request.toBuilder()
-                                    .setCapabilities(request.getCapabilities())
-                                    .build())))
+                serveTable(
+                    gate,
+                    request ->
+                        new TableRequest.ChangesRead(
+                            request.toBuilder()
+                                .setCapabilities(request.getCapabilities())
+                                .build())))
             .addMethod(
                 TablesGrpc.getFollowMethod(),
-                requireCaller(
+                acknowledgeAfter(
                     (caller, request) -> {
                       gate.checkAdmission(caller, request.getTable(), Right.READ);
                       follow.accept(request.getTable());
-                      return completedFuture(Acknowledgement.getDefaultInstance());
                     }))
             .addMethod(
                 TablesGrpc.getPingMethod(),
-                requireCaller(
-                    (caller, request) -> {
-                      gate.checkOpen();
-                      return completedFuture(Acknowledgement.getDefaultInstance());
-                    }))
+                acknowledgeAfter((caller, request) -> gate.getReadiness().checkReady()))
             .build());
   }
 
@@ -160,36 +162,82 @@ public final class RpcListener {
     }
   }
 
+  private <Q, R extends Message> ServerCallHandler<Q, R> serveTable(
+      RequestGate gate, Function<Q, TableRequest<R>> wrapMessage) {
+    return requireCaller(
+        caller ->
+            (call, headers) -> {
+              UnaryCall<Q, R> listener =
+                  new UnaryCall<>(
+                      call, wrapMessage, gate.createService(caller), gate.getAdmission(), metrics);
+              listener.readRequest(headers);
+              return listener;
+            });
+  }
+
+  /** These calls are tiny and answered at once. They bypass admission, so busy never looks dead. */
+  private <Q> ServerCallHandler<Q, Acknowledgement> acknowledgeAfter(BiConsumer<Caller, Q> action) {
+    return requireCaller(
+        caller -> {
+          CallTracer tracer = CallTracer.getCurrent();
+          tracer.setArrivalListener(
+              byteCount -> {
+                if (byteCount > MAX_CONTROL_BYTE_COUNT) {
+                  tracer.resetStream();
+                }
+              });
+          return ServerCalls.asyncUnaryCall(
+              (request, response) -> {
+                try {
+                  action.accept(caller, request);
+                  response.onNext(Acknowledgement.getDefaultInstance());
+                  response.onCompleted();
+                } catch (ServiceException failure) {
+                  response.onError(Wire.encodeFailure(failure));
+                }
+              });
+        });
+  }
+
   /** Authenticates from the headers, so that an unknown caller's message is never read. */
-  private <Q, R extends Message> ServerCallHandler<Q, R> requireCaller(
-      BiFunction<Caller, Q, CompletableFuture<R>> handler) {
+  private <Q, R> ServerCallHandler<Q, R> requireCaller(
+      Function<Caller, ServerCallHandler<Q, R>> createHandler) {
     return (call, headers) -> {
-      String header = headers.get(Wire.AUTHORIZATION);
-      Optional<Caller> caller =
-          policy
-              .get()
-              .authenticateToken(
-                  header != null && header.startsWith(Wire.BEARER_PREFIX)
-                      ? header.substring(Wire.BEARER_PREFIX.length())
-                      : null);
-      UnaryCall<Q, R> listener =
-          new UnaryCall<>(call, request -> handler.apply(caller.orElseThrow(), request), metrics);
-      byte[] warehouseHeader = headers.get(Wire.WAREHOUSE);
-      String clientWarehouse =
-          warehouseHeader == null ? warehouse : new String(warehouseHeader, StandardCharsets.UTF_8);
-      if (caller.isEmpty()) {
-        listener.refuseCall(
-            ServiceException.Code.PERMISSION_DENIED, "The token is missing or unknown");
-      } else if (!clientWarehouse.equals(warehouse)) {
-        // Not INVALID_REQUEST, which would promise that no other server accepts a copy.
-        listener.refuseCall(
-            ServiceException.Code.PERMISSION_DENIED,
-            "The server has the warehouse %s, but the client has %s"
-                .formatted(warehouse, clientWarehouse));
-      } else {
-        listener.readRequest();
+      Caller caller;
+      try {
+        caller = authenticateCaller(headers);
+      } catch (ServiceException denied) {
+        metrics.recordFailure("transport", denied.getCode());
+        UnaryCall.closeCall(call, denied, new Metadata());
+        return new ServerCall.Listener<>() {};
       }
-      return listener;
+      return createHandler.apply(caller).startCall(call, headers);
     };
+  }
+
+  private Caller authenticateCaller(Metadata headers) {
+    String header = headers.get(Wire.AUTHORIZATION);
+    Caller caller =
+        policy
+            .get()
+            .authenticateToken(
+                header != null && header.startsWith(Wire.BEARER_PREFIX)
+                    ? header.substring(Wire.BEARER_PREFIX.length())
+                    : null)
+            .orElseThrow(
+                () ->
+                    new ServiceException(
+                        Code.PERMISSION_DENIED, "The token is missing or unknown"));
+    byte[] warehouseHeader = headers.get(Wire.WAREHOUSE);
+    String clientWarehouse =
+        warehouseHeader == null ? warehouse : new String(warehouseHeader, StandardCharsets.UTF_8);
+    if (!clientWarehouse.equals(warehouse)) {
+      // Not INVALID_REQUEST, which would promise that no other server accepts a copy.
+      throw new ServiceException(
+          Code.PERMISSION_DENIED,
+          "The server has the warehouse %s, but the client has %s"
+              .formatted(warehouse, clientWarehouse));
+    }
+    return caller;
   }
 }

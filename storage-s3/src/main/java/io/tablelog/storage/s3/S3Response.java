@@ -56,7 +56,11 @@ record S3Response(String requestName, SdkHttpResponse http, byte[] body) {
   /** Returns this response if its status is 2xx, and otherwise throws a classified exception. */
   S3Response requireSuccess() {
     if (!http.isSuccessful()) {
-      throw new StorageException(describeError(requestName), isTransientError());
+      throw new StorageException(
+          describeError(requestName),
+          "HTTP %d %s".formatted(getStatus(), findInBody(ERROR_CODE)).strip(),
+          isTransientError(),
+          null);
     }
     return this;
   }

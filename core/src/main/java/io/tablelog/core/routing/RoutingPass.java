@@ -1,0 +1,407 @@
+package io.tablelog.core.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.routing.RoutedCall.CallSettings;
+import io.tablelog.core.routing.ServerMonitor.Health;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableRequest;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass of a request over a table's servers, in which each may fail once. After every event,
+ * {@link #chooseNextStep} derives from the servers' health where the request should be. The first
+ * answer wins and cancels the other attempts. Thread-safe: effects run outside the lock.
+ */
+final class RoutingPass<R> {
+  /** In an outage of storage every server fails alike, so no third one is tried. */
+  private static final int MAX_LIVE_SERVER_COUNT = 2;
+
+  private static final int MAX_REDIRECT_COUNT = 2;
+
+  /** Lets a ping replace a broken connection first. A jitter of the same length is added. */
+  private static final Duration FALLBACK_DELAY = Duration.ofMillis(50);
+
+  /** Servers restart in less time than their clients' plans would need to load the index. */
+  static final Duration PLAN_FALLBACK_DELAY = Duration.ofSeconds(10);
+
+  private final CallSettings settings;
+  private final Scheduler scheduler;
+  private final Route route;
+  private final TableRequest<R> request;
+  private final long deadlineNanos;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final Consumer<ServerMonitor> watcher = this::handleHealthChange;
+  private final Map<ServerMonitor, Attempt> attempts = new LinkedHashMap<>(2);
+  private final Map<ServerMonitor, ServiceException> failures = new LinkedHashMap<>(2);
+  private final List<ServerMonitor> watchedServers = new ArrayList<>(1);
+  private final List<ServerMonitor> budgetedServers = new ArrayList<>(0);
+  private final List<Runnable> effects = new ArrayList<>(2);
+  private @Nullable Attempt directAttempt;
+  private Scheduler.@Nullable Cancellable stallTimer;
+  private int redirectCount;
+  private boolean finished;
+
+  RoutingPass(CallSettings settings, Route route, TableRequest<R> request, long deadlineNanos) {
+    this.settings = settings;
+    this.scheduler = settings.scheduler();
+    this.route = route;
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  CompletableFuture<R> startPass() {
+    route.getServers().forEach(ServerMonitor::recordUse);
+    handleEvent(() -> {});
+    return result;
+  }
+
+  /** Cancels all attempts. The future then never completes. */
+  void stopPass() {
+    handleEvent(() -> finishPass(() -> {}));
+  }
+
+  private void handleEvent(Runnable update) {
+    List<Runnable> dueEffects;
+    synchronized (this) {
+      if (!finished) {
+        update.run();
+      }
+      if (!finished) {
+        chooseNextStep();
+      }
+      dueEffects = List.copyOf(effects);
+      effects.clear();
+    }
+    dueEffects.forEach(Runnable::run);
+  }
+
+  private void chooseNextStep() {
+    for (ServerMonitor server : List.copyOf(attempts.keySet())) {
+      if (server.getHealth() == Health.UNREACHABLE) {
+        effects.add(requireNonNull(attempts.remove(server))::cancelAttempt);
+      }
+    }
+    if (route.getServers().stream().noneMatch(ServerMonitor::isReachable)) {
+      waitForServer();
+      return;
+    }
+    cancelDirectAttempt();
+    if (countLiveAttempts() > 0) {
+      return;
+    }
+    ServerMonitor next = chooseUntriedServer();
+    Optional<ServiceException> refusal = findRefusal();
+    if (next != null && refusal.isEmpty()) {
+      startAttempt(next);
+      return;
+    }
+    // A second committer would compete for the same log keys, and lower the throughput.
+    boolean staysOnCommitter = route.carriesCommits() && countFailures(Code.OVERLOADED) > 0;
+    if (staysOnCommitter || !tryStartCopy()) {
+      failPass(
+          refusal.orElseGet(
+              () ->
+                  Iterables.getLast(
+                      failures.values(),
+                      new ServiceException(Code.SERVER_UNAVAILABLE, "No server is reachable"))));
+    }
+  }
+
+  /** Returns a failure that a live server sent, and a transient one if there is any. */
+  private Optional<ServiceException> findRefusal() {
+    return failures.values().stream()
+        .filter(failure -> failure.getCode() != Code.SERVER_UNAVAILABLE)
+        .max(Comparator.comparing(ServiceException::isTransient));
+  }
+
+  private long countFailures(Code code) {
+    return failures.values().stream().filter(failure -> failure.getCode() == code).count();
+  }
+
+  private long countLiveAttempts() {
+    return attempts.keySet().stream().filter(ServerMonitor::isReachable).count();
+  }
+
+  private @Nullable ServerMonitor chooseUntriedServer() {
+    return route.chooseServer(
+        server -> attempts.containsKey(server) || failures.containsKey(server));
+  }
+
+  /** An internal error needs no budget, because it ends the call unless this one copy succeeds. */
+  @CanIgnoreReturnValue
+  private boolean tryStartCopy() {
+    ServerMonitor next = chooseUntriedServer();
+    long internalCount = countFailures(Code.INTERNAL);
+    if (next == null
+        || countLiveAttempts() + countFailures(Code.STORAGE_UNAVAILABLE) + internalCount
+            >= MAX_LIVE_SERVER_COUNT) {
+      return false;
+    }
+    if (next.tryAcquireRetry()) {
+      budgetedServers.add(next);
+    } else if (internalCount == 0) {
+      return false;
+    }
+    startAttempt(next);
+    return true;
+  }
+
+  /**
+   * Once a copy has shown that a server is degraded, its other requests follow without a budget.
+   */
+  private void handleHealthChange(ServerMonitor server) {
+    handleEvent(
+        () -> {
+          ServerMonitor next = chooseUntriedServer();
+          if (server.getHealth() == Health.DEGRADED
+              && attempts.keySet().equals(Set.of(server))
+              && next != null
+              && next.getHealth() != Health.DEGRADED) {
+            startAttempt(next);
+          }
+        });
+  }
+
+  private void watchServer(ServerMonitor server, boolean assumesReachable) {
+    if (!watchedServers.contains(server)) {
+      watchedServers.add(server);
+      server.addWatcher(watcher);
+      if (server.isReachable() != assumesReachable) {
+        // The health changed before the watcher was registered.
+        effects.add(() -> watcher.accept(server));
+      }
+    }
+  }
+
+  private void startAttempt(ServerMonitor server) {
+    if (countLiveAttempts() == 0) {
+      scheduleStallCheck(route.getStallTimeout(server, request));
+    }
+    Attempt attempt = new Attempt(scheduler, deadlineNanos, true);
+    attempts.put(server, attempt);
+    TableRequest<R> copy = request.editCommit(commit -> addRedirectOptions(commit, server));
+    effects.add(
+        () ->
+            Futures.observeOutcome(
+                Futures.callOperation(() -> server.getConnection().sendRequest(copy, attempt)),
+                response ->
+                    handleOutcome(server, attempt, () -> acceptResponse(server, attempt, response)),
+                failure ->
+                    handleOutcome(server, attempt, () -> acceptFailure(server, attempt, failure))));
+    watchServer(server, true);
+  }
+
+  private void scheduleStallCheck(Duration interval) {
+    if (stallTimer != null) {
+      stallTimer.cancelTask();
+    }
+    long startNanos = scheduler.getNanoTime();
+    stallTimer =
+        scheduler.scheduleTask(interval, () -> handleEvent(() -> checkStall(interval, startNanos)));
+  }
+
+  private void checkStall(Duration interval, long startNanos) {
+    scheduleStallCheck(interval.multipliedBy(2));
+    if (countLiveAttempts() > 0
+        && attempts.keySet().stream()
+            .noneMatch(server -> route.hasAnsweredSince(server, startNanos))) {
+      tryStartCopy();
+    }
+  }
+
+  /** A server that has failed the request counts as unreachable: a redirect would fail again. */
+  private CommitRequest addRedirectOptions(CommitRequest commit, ServerMonitor receiver) {
+    CommitRequest.Builder options =
+        commit.toBuilder().setAcceptsRedirect(redirectCount < MAX_REDIRECT_COUNT);
+    for (ServerMonitor other : route.getServers()) {
+      if (other.equals(receiver)) {
+        continue;
+      }
+      ServiceException failure = failures.get(other);
+      if (!other.isReachable() || (failure != null && failure.getCode() != Code.OVERLOADED)) {
+        options.addUnreachableServers(other.getAddress());
+      } else if (attempts.containsKey(other) || other.getHealth() == Health.DEGRADED) {
+        options.addSlowServers(other.getAddress());
+      }
+    }
+    return options.build();
+  }
+
+  /** Ignores the outcome of a cancelled attempt. */
+  private void handleOutcome(ServerMonitor server, Attempt attempt, Runnable accept) {
+    handleEvent(
+        () -> {
+          if (attempts.remove(server, attempt)) {
+            accept.run();
+          }
+        });
+  }
+
+  private void acceptResponse(ServerMonitor server, Attempt attempt, R response) {
+    server.recordAnswer();
+    if (response instanceof CommitResponse commit && commit.hasRedirectAddress()) {
+      followRedirect(server, commit.getRedirectAddress());
+      return;
+    }
+    route.getWindow(request.getRequestClass()).setSize(attempt.getWindow());
+    if (budgetedServers.contains(server)) {
+      server.refundRetry();
+    }
+    // A server that is cut off from storage still answers a repeated batch from memory.
+    if (!(response instanceof CommitResponse commit && commit.getAccepted().getDuplicate())) {
+      degradeOvertakenServers(attempt.getSentNanos());
+      route.recordAnswer(server, attempt.getSentNanos(), scheduler.getNanoTime());
+    }
+    finishPass(() -> result.complete(response));
+  }
+
+  private void degradeOvertakenServers(long winnerSentNanos) {
+    failures.forEach(
+        (server, failure) -> {
+          if (failure.getCode() == Code.STORAGE_UNAVAILABLE || failure.getCode() == Code.INTERNAL) {
+            server.markDegraded();
+          }
+        });
+    attempts.forEach(
+        (server, attempt) -> {
+          if (attempt.getSentNanos() - winnerSentNanos < 0
+              && !route.hasAnsweredSince(server, winnerSentNanos)) {
+            server.markDegraded();
+          }
+        });
+  }
+
+  /** If {@code address} is no reachable member, {@code source} must commit the request itself. */
+  private void followRedirect(ServerMonitor source, String address) {
+    ServerMonitor target =
+        route.getServers().stream()
+            .filter(member -> member.getAddress().equals(address) && member.isReachable())
+            .findFirst()
+            .orElse(source);
+    if (!attempts.containsKey(target)) {
+      redirectCount = target.equals(source) ? MAX_REDIRECT_COUNT : redirectCount + 1;
+      failures.remove(target);
+      startAttempt(target);
+    }
+  }
+
+  private void acceptFailure(ServerMonitor server, Attempt attempt, Throwable failure) {
+    if (scheduler.getNanoTime() - deadlineNanos >= 0) {
+      // The transport has noticed the deadline first, which is no evidence against the server.
+      finishPass(() -> {});
+    } else if (failure instanceof ServiceException known
+        && known.getCode() == Code.SERVER_UNAVAILABLE) {
+      failures.put(server, known);
+      server.markUnreachable(known);
+    } else if (failure instanceof ServiceException known
+        && (known.isTransient() || known.getCode() == Code.INTERNAL)) {
+      failures.put(server, known);
+      server.recordAnswer();
+      route.getWindow(request.getRequestClass()).setSize(attempt.getWindow());
+    } else {
+      server.recordAnswer();
+      failPass(failure);
+    }
+  }
+
+  private void waitForServer() {
+    route.getServers().forEach(server -> watchServer(server, false));
+    Optional<ServerMonitor> silent = route.findSilentServer();
+    if (silent.isPresent()) {
+      silent
+          .filter(server -> !attempts.containsKey(server) && !failures.containsKey(server))
+          .ifPresent(this::startAttempt);
+      return;
+    }
+    failures.clear();
+    route.recordOutage();
+    TableService direct = settings.directService();
+    if (direct != null && directAttempt == null) {
+      startDirectAttempt(direct);
+    }
+  }
+
+  /**
+   * A wide scan loads the index into this process only after half of the timeout without servers.
+   */
+  private void startDirectAttempt(TableService direct) {
+    Optional<Duration> outage =
+        route.getServers().stream()
+            .map(ServerMonitor::measureOutage)
+            .min(Comparator.naturalOrder());
+    Duration maxWait = settings.timeout().dividedBy(2);
+    Attempt attempt =
+        new Attempt(scheduler, deadlineNanos, outage.orElse(maxWait).compareTo(maxWait) >= 0);
+    directAttempt = attempt;
+    if (outage.isEmpty()) {
+      effects.add(() -> sendDirectly(direct, attempt));
+      return;
+    }
+    Duration minOutage =
+        request.message() instanceof ReadRequest read && read.hasPredicate()
+            ? Comparators.min(PLAN_FALLBACK_DELAY, maxWait)
+            : Duration.ZERO;
+    Duration delay =
+        Comparators.max(FALLBACK_DELAY, minOutage.minus(Comparators.min(outage.get(), minOutage)));
+    scheduler.scheduleTask(
+        delay.plus(scheduler.drawJitter(FALLBACK_DELAY)), () -> sendDirectly(direct, attempt));
+  }
+
+  private void sendDirectly(TableService direct, Attempt attempt) {
+    if (!attempt.isCancelled()) {
+      Futures.observeOutcome(
+          Futures.callOperation(() -> direct.sendRequest(request, attempt)),
+          response -> handleEvent(() -> finishPass(() -> result.complete(response))),
+          failure -> handleEvent(() -> acceptDirectFailure(attempt, failure)));
+    }
+  }
+
+  private void acceptDirectFailure(Attempt attempt, Throwable failure) {
+    if (attempt.equals(directAttempt)) {
+      failPass(failure);
+    }
+  }
+
+  private void cancelDirectAttempt() {
+    if (directAttempt != null) {
+      effects.add(directAttempt::cancelAttempt);
+      directAttempt = null;
+    }
+  }
+
+  private void failPass(Throwable failure) {
+    finishPass(() -> result.completeExceptionally(failure));
+  }
+
+  private void finishPass(Runnable completeResult) {
+    finished = true;
+    if (stallTimer != null) {
+      stallTimer.cancelTask();
+    }
+    watchedServers.forEach(server -> server.removeWatcher(watcher));
+    attempts.values().forEach(attempt -> effects.add(attempt::cancelAttempt));
+    cancelDirectAttempt();
+    effects.add(completeResult);
+  }
+}
