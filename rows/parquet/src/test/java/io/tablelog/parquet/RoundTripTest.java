@@ -19,13 +19,27 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.hadoop.ColumnIndexValidator;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.InputFile;
+import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.schema.MessageType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Checks the writer and the reader against each other, and each of them against DuckDB. */
+/** Checks the writer and the reader against each other, and against DuckDB and parquet-java. */
 class RoundTripTest {
   private final TableFixture table = new TableFixture(RandomRows.SCHEMA);
 
@@ -68,6 +82,45 @@ class RoundTripTest {
     checkSelections(
         ParquetFooter.readFile(copy)
             .describeFile(table.definition, false)
+            .setPath(copy.toString())
+            .build(),
+        rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void readsTheSameRowsAfterParquetJavaCopiedThem(int seed) throws IOException {
+    List<Object[]> rows = new RandomRows(seed).createRows(table.getColumns(), 32_000);
+    InputFile written =
+        new LocalInputFile(
+            Files.write(
+                directory.resolve("written.parquet"),
+                table.readObject(table.writeFile(rows).getPath())));
+    assertThat(ColumnIndexValidator.checkContractViolations(written)).isEmpty();
+    Path copy = directory.resolve("copy.parquet");
+    try (ParquetFileReader reader = ParquetFileReader.open(written);
+        ParquetWriter<Group> writer =
+            ExampleParquetWriter.builder(new LocalOutputFile(copy))
+                .withType(reader.getFileMetaData().getSchema())
+                .withWriterVersion(WriterVersion.values()[seed % 2])
+                .withDictionaryEncoding(seed < 2)
+                .withByteStreamSplitEncoding(seed == 3)
+                .withCompressionCodec(CompressionCodecName.ZSTD)
+                .withPageRowCountLimit(1 + new Random(seed).nextInt(3000))
+                .withRowGroupRowCountLimit(11_000)
+                .build()) {
+      MessageType schema = reader.getFileMetaData().getSchema();
+      RecordReader<Group> records =
+          new ColumnIOFactory()
+              .getColumnIO(schema)
+              .getRecordReader(reader.readNextRowGroup(), new GroupRecordConverter(schema));
+      for (int index = 0; index < rows.size(); index++) {
+        writer.write(records.read());
+      }
+    }
+    checkSelections(
+        ParquetFooter.readFile(copy)
+            .describeFile(table.definition)
             .setPath(copy.toString())
             .build(),
         rows);

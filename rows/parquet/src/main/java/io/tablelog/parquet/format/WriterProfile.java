@@ -40,6 +40,13 @@ public final class WriterProfile {
     return createdBy.startsWith("tablelog ");
   }
 
+  /** Returns whether the offset indexes are known to be right. A wrong one would misplace rows. */
+  public boolean hasReliableOffsetIndexes() {
+    return isTablelog()
+        || createdBy.startsWith("parquet-mr")
+        || createdBy.startsWith("parquet-java");
+  }
+
   /** Returns whether delta-rs, or Delta with column mapping or row tracking, wrote the file. */
   public boolean isDeltaWriter() {
     return createdBy.startsWith("delta-rs")

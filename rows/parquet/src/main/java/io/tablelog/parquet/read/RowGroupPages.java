@@ -76,6 +76,7 @@ final class RowGroupPages {
 
   private CompletableFuture<List<List<PageRange>>> selectRanges() {
     if (getSelectedRowCount() * MIN_ROWS_PER_SELECTED_ROW > group.getNum_rows()
+        || !source.footer().getWriter().hasReliableOffsetIndexes()
         || !chunks.stream().allMatch(ColumnChunk::isSetOffset_index_offset)) {
       return CompletableFuture.completedFuture(
           chunks.stream()
