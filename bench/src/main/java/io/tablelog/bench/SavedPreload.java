@@ -117,11 +117,12 @@ final class SavedPreload {
         + workload.tables().stream()
             .map(
                 group ->
-                    "count=%d file_count=%d partition_count=%d log_entry_count=%d\n"
+                    "count=%d file_count=%d partition_count=%d column_count=%d log_entry_count=%d\n"
                         .formatted(
                             group.count(),
                             group.fileCount(),
                             group.partitionCount(),
+                            group.columnCount(),
                             group.logEntryCount()))
             .collect(Collectors.joining());
   }

@@ -9,6 +9,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.DropTable;
@@ -111,12 +112,21 @@ public final class AsyncTable {
 
   public CompletableFuture<ScanPlan> planScan(Predicate predicate, Duration maxStaleness) {
     return Failures.callTranslated(
-        () -> session.planScan(TableSession.selectHead(maxStaleness), predicate));
+        () ->
+            session.planScan(
+                TableSession.selectHead(maxStaleness), predicate, StatisticsSelection.NONE));
   }
 
   /** Plans on a retained version, in one round trip unless the plan is paged. */
   public CompletableFuture<ScanPlan> planScanAt(Predicate predicate, long version) {
-    return Failures.callTranslated(() -> session.planScan(selectVersion(version), predicate));
+    return planScanAt(predicate, version, StatisticsSelection.NONE);
+  }
+
+  /** Like the other form, but the files also have {@code statistics}. */
+  public CompletableFuture<ScanPlan> planScanAt(
+      Predicate predicate, long version, StatisticsSelection statistics) {
+    return Failures.callTranslated(
+        () -> session.planScan(selectVersion(version), predicate, statistics));
   }
 
   public CompletableFuture<Append> beginAppend() {

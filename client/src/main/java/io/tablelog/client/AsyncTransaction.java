@@ -9,6 +9,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.AlterTable;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.RenewLease;
@@ -46,6 +47,10 @@ public final class AsyncTransaction {
 
   private final Set<BoundPredicate> reads = new LinkedHashSet<>();
   private final Set<BoundPredicate> compactionScans = new LinkedHashSet<>();
+
+  /** Removals keep these, because concurrent transactions tend to filter on the same columns. */
+  private StatisticsSelection readStatistics = StatisticsSelection.NONE;
+
   private Snapshot snapshot;
   private long restoredVersion;
   private @Nullable AlterTable alteration;
@@ -79,8 +84,18 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<List<DataFile>> scanFilesForCompaction(Predicate predicate) {
+    return scanFilesForCompaction(predicate, StatisticsSelection.NONE);
+  }
+
+  /** Like the other form, but the files also have {@code statistics}. */
+  public CompletableFuture<List<DataFile>> scanFilesForCompaction(
+      Predicate predicate, StatisticsSelection statistics) {
     return Futures.callOperation(
-        () -> getSnapshot().withScanListener(this::recordCompactionScan).scanFilesAsync(predicate));
+        () ->
+            getSnapshot()
+                .withScanListener(this::recordCompactionScan)
+                .withStatistics(statistics)
+                .scanFilesAsync(predicate));
   }
 
   public TableDefinition getDefinition() {
@@ -119,7 +134,12 @@ public final class AsyncTransaction {
   }
 
   public void removeFiles(Collection<DataFile> files) {
-    commit.removeFiles(files);
+    synchronized (commit) {
+      commit.removeFiles(
+          snapshot.getFormatVersion() < 2
+              ? files
+              : readStatistics.projectFiles(List.copyOf(files)));
+    }
   }
 
   public void replaceVector(DataFile file, DeletionVector vector) {
@@ -264,6 +284,7 @@ public final class AsyncTransaction {
           snapshot.getVersion());
       checkState(compactionScans.isEmpty(), "A compaction cannot record reads");
       reads.add(predicate);
+      readStatistics = readStatistics.withFields(predicate.getFieldIds());
     }
   }
 
@@ -284,7 +305,8 @@ public final class AsyncTransaction {
       return completedFuture(null);
     }
     return session
-        .scanFiles(read.getVersion(), PartitionPredicates.coverFiles(files))
+        .scanFiles(
+            read.getVersion(), PartitionPredicates.coverFiles(files), StatisticsSelection.NONE)
         .thenAccept(live -> commit.replaceRemovals(live.stream().filter(files::contains).toList()))
         .exceptionally(
             failure -> {
@@ -340,8 +362,11 @@ public final class AsyncTransaction {
       BoundPredicate scanned =
           compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
       Set<DataFile> removed = new HashSet<>(commit.getRemovedFiles());
+      StatisticsSelection filtered = StatisticsSelection.of(scanned.getFieldIds());
       BoundPredicate filter =
-          removed.stream().allMatch(scanned::mayMatch) ? scanned : BoundPredicate.ALWAYS_TRUE;
+          removed.stream().allMatch(file -> scanned.mayMatch(file) && !filtered.isOmittedFrom(file))
+              ? scanned
+              : BoundPredicate.ALWAYS_TRUE;
       boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
       java.util.function.Predicate<DataFile> isRelevant =
           file -> readsAll || removed.contains(file) || readSet.mayMatch(file);

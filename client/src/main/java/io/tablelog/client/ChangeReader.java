@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
@@ -171,8 +172,22 @@ final class ChangeReader {
     DataChange data = entry.getEntry().getData();
     return loadFiles(data.getAdded(), predicate)
         .thenCombine(
-            loadFiles(data.getRemoved(), predicate),
+            loadFiles(data.getRemoved(), predicate)
+                .thenCompose(
+                    removed -> pruneRemovals(removed, predicate, entry.getEntry().getVersion())),
             (added, removed) -> new Change(HistoryEntry.of(entry), added, removed));
+  }
+
+  /** Applies {@code predicate} to the statistics that the removals of {@code version} omit. */
+  private CompletableFuture<List<DataFile>> pruneRemovals(
+      List<DataFile> removed, BoundPredicate predicate, long version) {
+    if (removed.isEmpty()) {
+      return completedFuture(removed);
+    }
+    StatisticsSelection statistics = StatisticsSelection.of(predicate.getFieldIds());
+    return new StatisticsLoader(session, statistics, version - 1)
+        .loadStatistics(removed, statistics::isOmittedFrom)
+        .thenApply(files -> files.stream().filter(predicate::mayMatch).toList());
   }
 
   private CompletableFuture<List<DataFile>> loadFiles(FileSet files, BoundPredicate predicate) {

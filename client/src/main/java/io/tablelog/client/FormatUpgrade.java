@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
@@ -52,7 +53,11 @@ final class FormatUpgrade {
             .thenCompose(
                 head ->
                     session
-                        .readPage(head.getVersion(), BoundPredicate.ALWAYS_TRUE, resumeToken)
+                        .readPage(
+                            head.getVersion(),
+                            BoundPredicate.ALWAYS_TRUE,
+                            StatisticsSelection.ALL,
+                            resumeToken)
                         .thenCompose(page -> numberPage(head, page))),
         CommitConflictException.class,
         conflict -> completedFuture(true));

@@ -101,8 +101,13 @@ final class PendingCommit {
    */
   static List<DataFile> describeAsNew(Collection<DataFile> files) {
     return files.stream()
-        .map(file -> file.findDeletionVector().isPresent() ? file : file.withoutLineage())
+        .map(file -> file.findDeletionVector().isPresent() ? file : describeAsNew(file))
         .toList();
+  }
+
+  /** The statistics that a scan returned become all that the new file has. */
+  private static DataFile describeAsNew(DataFile file) {
+    return (file.omitsStatistics() ? file.toBuilder().build() : file).withoutLineage();
   }
 
   synchronized void removeFiles(Collection<DataFile> files) {
@@ -234,8 +239,10 @@ final class PendingCommit {
 
   private CompletableFuture<Void> addFileSets(
       CommitRequest.Builder request, long maxAmendedByteCount) {
+    CommitRequest template = request.build();
     return added
-        .createSet(maxAmendedByteCount, CompletableFuture::completedFuture)
+        .createSet(
+            maxAmendedByteCount, files -> StatisticsLoader.completeFiles(session, files, template))
         .thenAcceptBoth(
             removed.createSet(maxAmendedByteCount, CompletableFuture::completedFuture),
             (addedSet, removedSet) ->

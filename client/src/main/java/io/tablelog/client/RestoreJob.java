@@ -80,27 +80,7 @@ final class RestoreJob {
   }
 
   private CompletableFuture<Committed> attemptCommit(BatchId batch, int attemptCount) {
-    return completeAdditions().thenCompose(unused -> commitDifference(batch, attemptCount));
-  }
 
-  /** Takes the statistics that a removal omitted from the target version. */
-  private CompletableFuture<Void> completeAdditions() {
-    if (additions.stream().noneMatch(DataFile::omitsStatistics)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return target
-        .scanFilesAsync(Predicates.alwaysTrue())
-        .thenAccept(
-            targetFiles -> {
-              for (DataFile file : targetFiles) {
-                if (additions.remove(file)) {
-                  additions.add(file);
-                }
-              }
-            });
-  }
-
-  private CompletableFuture<Committed> commitDifference(BatchId batch, int attemptCount) {
     checkColumns();
     transaction.addRestoredFiles(listAdditions());
     transaction.removeFiles(removals);

@@ -7,6 +7,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadResponse;
@@ -25,16 +26,19 @@ public final class Snapshot {
   private final TableSession session;
   private final ReadResponse description;
   private final TableDefinition definition;
+  private final StatisticsSelection statistics;
   private final Consumer<BoundPredicate> scanListener;
 
   Snapshot(
       TableSession session,
       ReadResponse description,
       TableDefinition definition,
+      StatisticsSelection statistics,
       Consumer<BoundPredicate> scanListener) {
     this.session = session;
     this.description = description;
     this.definition = definition;
+    this.statistics = statistics;
     this.scanListener = scanListener;
   }
 
@@ -99,8 +103,14 @@ public final class Snapshot {
     return description.getCheckpointSequence();
   }
 
+  /** Returns this version with scans whose files also have the statistics of {@code selection}. */
+  public Snapshot withStatistics(StatisticsSelection selection) {
+    return new Snapshot(session, description, definition, selection, scanListener);
+  }
+
   /**
-   * Returns every file that may hold a row which matches {@code predicate}.
+   * Returns every file that may hold a row which matches {@code predicate}. In format version 2,
+   * the files have only the statistics of the predicate's columns; see {@link #withStatistics}.
    *
    * @throws IllegalArgumentException if {@code predicate} does not fit the schema
    */
@@ -110,18 +120,19 @@ public final class Snapshot {
 
   /** The non-blocking form of {@link #scanFiles}. */
   public CompletableFuture<List<DataFile>> scanFilesAsync(Predicate predicate) {
-    return Futures.callOperation(() -> session.scanFiles(getVersion(), beginScan(predicate)));
+    return Futures.callOperation(
+        () -> session.scanFiles(getVersion(), beginScan(predicate), statistics));
   }
 
   /** Returns the files of {@link #scanFiles}, fetching one page ahead of the iterator. */
   public Iterable<DataFile> iterateFiles(Predicate predicate) {
     BoundPredicate bound = beginScan(predicate);
     return Blocking.iteratePages(
-        () -> session.readPage(getVersion(), bound, ByteString.EMPTY),
+        () -> session.readPage(getVersion(), bound, statistics, ByteString.EMPTY),
         page ->
             page.getResumeToken().isEmpty()
                 ? null
-                : session.readPage(getVersion(), bound, page.getResumeToken()),
+                : session.readPage(getVersion(), bound, statistics, page.getResumeToken()),
         page -> FileList.fromBytes(page.getFiles()));
   }
 
@@ -130,7 +141,7 @@ public final class Snapshot {
   }
 
   Snapshot withScanListener(Consumer<BoundPredicate> listener) {
-    return new Snapshot(session, description, definition, listener);
+    return new Snapshot(session, description, definition, statistics, listener);
   }
 
   BoundPredicate bindPredicate(Predicate predicate) {

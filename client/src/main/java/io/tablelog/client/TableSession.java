@@ -12,11 +12,13 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.lease.RefusalException;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.FieldList;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartStore;
@@ -127,6 +129,14 @@ final class TableSession {
         .setMinimumVersion(version);
   }
 
+  /** Limits the statistics of the files that {@code request} reads. */
+  static ReadRequest.Builder selectStatistics(
+      ReadRequest.Builder request, StatisticsSelection statistics) {
+    return statistics.includesAll()
+        ? request
+        : request.setStatistics(FieldList.newBuilder().addAllFieldIds(statistics.fieldIds()));
+  }
+
   CompletableFuture<ReadResponse> sendRead(ReadRequest.Builder request) {
     return readWithDefinition(request).thenApply(Described::response);
   }
@@ -145,33 +155,39 @@ final class TableSession {
   }
 
   /** Binds to the known definition, and again if the version that is read has another. */
-  CompletableFuture<ScanPlan> planScan(ReadRequest.Builder request, Predicate predicate) {
+  CompletableFuture<ScanPlan> planScan(
+      ReadRequest.Builder request, Predicate predicate, StatisticsSelection statistics) {
     BoundPredicate bound;
     try {
       bound = predicate.bindToSchema(getDefinition().getSchema());
     } catch (IllegalArgumentException possiblyOutdated) {
-      return readSnapshot(request).thenCompose(snapshot -> planOn(snapshot, predicate));
+      return readSnapshot(request)
+          .thenCompose(snapshot -> planOn(snapshot.withStatistics(statistics), predicate));
     }
-    return readWithDefinition(request.setPredicate(bound.toProto()))
+    return readWithDefinition(selectStatistics(request, statistics).setPredicate(bound.toProto()))
         .thenCompose(
             described -> {
               Snapshot snapshot = createSnapshot(described);
               return snapshot.bindPredicate(predicate).equals(bound)
-                  ? collectPages(described.response(), bound)
+                  ? collectPages(described.response(), bound, statistics)
                       .thenApply(files -> new ScanPlan(snapshot, files))
-                  : planOn(snapshot, predicate);
+                  : planOn(snapshot.withStatistics(statistics), predicate);
             });
   }
 
-  CompletableFuture<List<DataFile>> scanFiles(long version, BoundPredicate predicate) {
-    return readPage(version, predicate, ByteString.EMPTY)
-        .thenCompose(page -> collectPages(page, predicate));
+  CompletableFuture<List<DataFile>> scanFiles(
+      long version, BoundPredicate predicate, StatisticsSelection statistics) {
+    return readPage(version, predicate, statistics, ByteString.EMPTY)
+        .thenCompose(page -> collectPages(page, predicate, statistics));
   }
 
   CompletableFuture<ReadResponse> readPage(
-      long version, BoundPredicate predicate, ByteString resumeToken) {
+      long version,
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      ByteString resumeToken) {
     return sendRead(
-        ReadRequest.newBuilder()
+        selectStatistics(ReadRequest.newBuilder(), statistics)
             .setVersion(version)
             .setPredicate(predicate.toProto())
             .setResumeToken(resumeToken));
@@ -322,11 +338,12 @@ final class TableSession {
         this,
         described.response().toBuilder().clearFiles().build(),
         described.definition(),
+        StatisticsSelection.NONE,
         predicate -> {});
   }
 
   private CompletableFuture<List<DataFile>> collectPages(
-      ReadResponse first, BoundPredicate predicate) {
+      ReadResponse first, BoundPredicate predicate, StatisticsSelection statistics) {
     FileList firstFiles = FileList.fromBytes(first.getFiles());
     if (first.getResumeToken().isEmpty()) {
       return completedFuture(firstFiles);
@@ -335,7 +352,11 @@ final class TableSession {
     AtomicReference<ByteString> resumeToken = new AtomicReference<>(first.getResumeToken());
     return Futures.repeatStep(
             () ->
-                readPage(first.getVersion(), predicate, requireNonNull(resumeToken.get()))
+                readPage(
+                        first.getVersion(),
+                        predicate,
+                        statistics,
+                        requireNonNull(resumeToken.get()))
                     .thenApply(
                         page -> {
                           files.addAll(FileList.fromBytes(page.getFiles()));

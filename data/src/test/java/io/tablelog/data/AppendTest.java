@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.SourceIdMismatchException;
 import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
@@ -230,7 +232,11 @@ class AppendTest extends WarehouseTest {
     }
     values.forEach(value -> appendRows(table, List.of(value)));
 
-    for (DataFile file : listFiles(table)) {
+    for (DataFile file :
+        table
+            .getSnapshot()
+            .withStatistics(StatisticsSelection.ALL)
+            .scanFiles(Predicates.alwaysTrue())) {
       ColumnStatistics statistics = file.findStatistics(1);
       assertThat(
               Stream.of(statistics.lowerBound(), statistics.upperBound()).filter(Objects::nonNull))

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
@@ -126,7 +128,11 @@ class QueryTest extends WarehouseTest {
       executeReference("INSERT INTO t VALUES (" + row % 40 + ", " + values + ")");
     }
     appendFile(table, writeParquet("rows.parquet", "FROM t"));
-    List<DataFile> files = listFiles(table);
+    List<DataFile> files =
+        table
+            .getSnapshot()
+            .withStatistics(StatisticsSelection.ALL)
+            .scanFiles(Predicates.alwaysTrue());
     int prunedCount = 0;
     int provenCount = 0;
     try (Database database =

@@ -7,7 +7,9 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.data.input.RowSource;
@@ -59,6 +61,29 @@ class RewriteTest extends WarehouseTest {
             CompletableFuture.runAsync(remaining.next()).join();
           }
         };
+  }
+
+  @Test
+  void overwritesByAColumnWithoutStatistics() {
+    Table table = createTable("id int, score int");
+    table.alterTable(SchemaChange.setProperty("statistics.column-count", "1"));
+    appendRows(table, List.of(1, 10), List.of(2, 20));
+
+    engine
+        .overwriteRows(
+            table, RowSource.ofRows(List.of("id", "score"), List.of(List.of(3, 20))), "score = 20")
+        .commitWithoutBatchId();
+
+    assertThat(engine.runQuery(catalog, "SELECT id FROM " + table.getName()).readAllRows())
+        .containsExactlyInAnyOrder(List.of(1), List.of(3));
+    assertThat(
+            table
+                .getSnapshot()
+                .withStatistics(StatisticsSelection.ALL)
+                .scanFiles(Predicates.alwaysTrue()))
+        .flatMap(DataFile::getStatistics)
+        .map(ColumnStatistics::fieldId)
+        .containsOnly(1);
   }
 
   @Test

@@ -49,6 +49,15 @@ class WriteTest extends SparkFixture {
   }
 
   @Test
+  void overwritesByAColumnWithoutStatistics() {
+    runSql(
+        "ALTER TABLE t SET TBLPROPERTIES ('statistics.column-count' = '0')",
+        "INSERT OVERWRITE t VALUES (1, 'a', 10), (2, 'a', 20), (3, 'b', 30)",
+        "INSERT INTO t REPLACE WHERE v = 20 VALUES (4, 'b', 20)");
+    assertRows("1,a,10", "3,b,30", "4,b,20");
+  }
+
+  @Test
   void overwritesPartitionsAndTables() {
     runSql("INSERT OVERWRITE t PARTITION (p = 'a') VALUES (5, 50)");
     assertRows("5,a,50", "3,b,30", "4,null,40");

@@ -19,6 +19,7 @@ import io.tablelog.client.SourceIdMismatchException;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectNotFoundException;
@@ -261,11 +262,13 @@ final class CheckedTable {
 
   /** Checks that {@code files} belong to the snapshot's version and hold all matching rows. */
   void checkFiles(Snapshot snapshot, RowFilter filter, List<DataFile> files) {
+    StatisticsSelection filteredColumns =
+        StatisticsSelection.of(filter.bindPredicate(snapshot).getFieldIds());
     Version expected = model.getVersion(snapshot.getVersion());
     Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPath));
     loop.checkInvariant(
         paths.size() == files.size()
-            && files.stream().noneMatch(DataFile::omitsStatistics)
+            && files.stream().allMatch(file -> hasOriginalStatistics(file, filteredColumns))
             && expected.paths().containsAll(paths)
             && expected.paths().stream()
                 .filter(path -> !paths.contains(path))
@@ -276,6 +279,13 @@ final class CheckedTable {
             && snapshot.getDefinitionVersion() == expected.definitionVersion(),
         "P2: a read differs from its version",
         snapshot.getVersion());
+  }
+
+  private boolean hasOriginalStatistics(DataFile file, StatisticsSelection selection) {
+    DataFile original = model.getDescription(file);
+    return original != null
+        && file.hasContentOf(original)
+        && file.getStatistics().containsAll(selection.projectFile(original).getStatistics());
   }
 
   private Committed checkAcknowledgement(
@@ -340,6 +350,9 @@ final class CheckedTable {
           new ColumnStatistics(
               ID_FIELD, 0, 0, Value.ofLong(ids.getMin()), Value.ofLong(ids.getMax())));
     }
-    return table.getObjectStore().putObject(path, bytes).thenApply(unused -> file.build());
+    return table
+        .getObjectStore()
+        .putObject(path, bytes)
+        .thenApply(unused -> model.recordDescription(file.build()));
   }
 }

@@ -68,6 +68,7 @@ final class ReferenceModel {
   private final List<Version> versions =
       Lists.newArrayList(new Version(0, 0, 0, 0, Set.of(), List.of(), null, "", 0, null));
   private final Map<BatchKey, Version> versionsByBatch = new HashMap<>();
+  private final Map<String, DataFile> descriptionsByPath = new HashMap<>();
   private final Map<String, Intent> intents = new HashMap<>();
   private final Map<String, List<Row>> rowsByPath = new HashMap<>();
   private final List<Stamp> stamps = new ArrayList<>();
@@ -145,6 +146,16 @@ final class ReferenceModel {
       current = getVersion(current).parentNumber();
     }
     return current == ancestorNumber;
+  }
+
+  DataFile recordDescription(DataFile file) {
+    descriptionsByPath.put(file.getPhysicalPath(), file);
+    return file;
+  }
+
+  /** Returns the description that the writer of {@code file} gave it. */
+  DataFile getDescription(DataFile file) {
+    return descriptionsByPath.get(file.getPhysicalPath());
   }
 
   List<Row> getRows(String path) {

@@ -6,6 +6,7 @@ import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.verification.ReferenceModel.Intent;
@@ -155,6 +156,13 @@ final class RewriteJob {
                             cluster.model.getVersion(version).paths().contains(path)
                                 != cluster.model.getVersion(version - 1).paths().contains(path)));
     cluster.loop.checkInvariant(isJustified, "P4: a conflict has no cause", conflict);
+    BoundPredicate predicate = plan.filter().bindPredicate(transaction.getSnapshot());
+    cluster.loop.checkInvariant(
+        conflict.getConflictingFiles().stream()
+            .map(cluster.model::getDescription)
+            .allMatch(predicate::mayMatch),
+        "P4: the statistics of a conflicting file exclude the read predicate",
+        conflict);
   }
 
   private CompletableFuture<Void> writeOutputs(List<DataFile> files, List<List<Row>> contents) {

@@ -1,5 +1,7 @@
 package io.tablelog.verification;
 
+import io.tablelog.client.Snapshot;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import java.util.function.Function;
@@ -21,6 +23,10 @@ record RowFilter(Predicate predicate, Function<Row, Boolean> condition) {
     return new RowFilter(
         Predicates.and(predicate, other.predicate),
         row -> matchesRow(row) && other.matchesRow(row));
+  }
+
+  BoundPredicate bindPredicate(Snapshot snapshot) {
+    return predicate.bindToSchema(snapshot.getDefinition().getSchema());
   }
 
   boolean matchesRow(Row row) {

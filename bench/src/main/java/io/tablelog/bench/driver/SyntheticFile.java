@@ -64,6 +64,17 @@ public record SyntheticFile(
         "tag" + random.nextInt(5000, 10_000));
   }
 
+  /** Returns a file with independent statistics for four more columns, or this file for index 0. */
+  public SyntheticFile deriveColumnGroup(int groupIndex) {
+    return groupIndex == 0
+        ? this
+        : drawFile(
+            new SplittableRandom(HashCommon.murmurHash3(idMinimum) + groupIndex),
+            partition,
+            KeyRange.DEFAULT,
+            seenMaximumMicros - groupIndex * idMinimum);
+  }
+
   public double getKeyMaximum() {
     return keyMinimum + KeyRange.FILE_WIDTH;
   }

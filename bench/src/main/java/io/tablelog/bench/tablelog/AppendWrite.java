@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 final class AppendWrite extends TablelogWrite {
   private final Append append;
 
-  AppendWrite(Append append) {
+  AppendWrite(BenchSchema schema, Append append) {
+    super(schema);
     this.append = append;
   }
 

@@ -1,5 +1,6 @@
 package io.tablelog.bench.tablelog;
 
+import static io.tablelog.bench.workload.TableGroup.BASE_COLUMN_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -12,47 +13,67 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import java.util.Iterator;
+import java.util.List;
 
 /** Converts the benchmark's files and queries to Tablelog's types. */
 final class BenchSchema {
-  static final TableDefinition DEFINITION =
-      TableDefinition.parseText(
-          "part int, key double, id bigint, seen timestamp, tag string", "part");
+  private static final String BASE_COLUMNS =
+      "part int, key double, id bigint, seen timestamp, tag string";
+  private static final Schema BASE_SCHEMA = Schema.parseText(BASE_COLUMNS);
 
   private static final int PART = getFieldId(0);
   private static final int KEY = getFieldId(1);
-  private static final int ID = getFieldId(2);
+
   private static final int SEEN = getFieldId(3);
-  private static final int TAG = getFieldId(4);
 
-  private BenchSchema() {}
+  /** The statistics by which a transaction chooses the files to remove. */
+  static final StatisticsSelection REMOVAL_STATISTICS = StatisticsSelection.of(List.of(KEY, SEEN));
 
-  static DataFile createDataFile(String path, SyntheticFile file) {
-    return DataFile.builder()
-        .setPath(path)
-        .setByteCount(file.byteCount())
-        .setRowCount(file.rowCount())
-        .setHasFieldIds(true)
-        .addPartitionValue(PART, Value.ofLong(file.partition()))
-        .addStatistics(
-            new ColumnStatistics(
-                KEY, 0, 0, Value.ofDouble(file.keyMinimum()), Value.ofDouble(file.getKeyMaximum())))
-        .addStatistics(
-            new ColumnStatistics(
-                ID, 0, 0, Value.ofLong(file.idMinimum()), Value.ofLong(file.idMaximum())))
-        .addStatistics(
-            new ColumnStatistics(
-                SEEN,
-                0,
-                0,
-                Value.ofLong(file.seenMinimumMicros()),
-                Value.ofLong(file.seenMaximumMicros())))
-        .addStatistics(
-            new ColumnStatistics(
-                TAG, 0, 0, Value.ofString(file.tagMinimum()), Value.ofString(file.tagMaximum())))
-        .build();
+  /** The fields that get statistics, in groups with the types of the base columns. */
+  private final List<List<Integer>> fieldIdGroups;
+
+  BenchSchema(TableDefinition definition) {
+    fieldIdGroups =
+        Lists.partition(List.copyOf(StatisticsPolicy.listFieldIds(definition)), BASE_COLUMN_COUNT);
+  }
+
+  /** Returns a definition whose further columns repeat the types of the base columns. */
+  static TableDefinition createDefinition(int columnCount) {
+    StringBuilder columns = new StringBuilder(BASE_COLUMNS);
+    for (int index = BASE_COLUMN_COUNT; index < columnCount; index++) {
+      Field base = BASE_SCHEMA.getFields().get(1 + index % BASE_COLUMN_COUNT);
+      columns
+          .append(", ")
+          .append(base.name())
+          .append('_')
+          .append(index / BASE_COLUMN_COUNT)
+          .append(' ')
+          .append(base.type());
+    }
+    return TableDefinition.parseText(columns.toString(), "part");
+  }
+
+  DataFile createDataFile(String path, SyntheticFile file) {
+    DataFile.Builder builder =
+        DataFile.builder()
+            .setPath(path)
+            .setByteCount(file.byteCount())
+            .setRowCount(file.rowCount())
+            .addPartitionValue(PART, Value.ofLong(file.partition()));
+    for (int groupIndex = 0; groupIndex < fieldIdGroups.size(); groupIndex++) {
+      Iterator<Value> bounds = listBounds(file.deriveColumnGroup(groupIndex)).iterator();
+      for (int fieldId : fieldIdGroups.get(groupIndex)) {
+        builder.addStatistics(new ColumnStatistics(fieldId, 0, 0, bounds.next(), bounds.next()));
+      }
+    }
+    return builder.build();
   }
 
   static int getPartition(DataFile file) {
@@ -89,6 +110,19 @@ final class BenchSchema {
             Predicates.lessThan("key", keys.end()));
   }
 
+  /** Returns the lower and the upper bound of each base column. */
+  private static List<Value> listBounds(SyntheticFile file) {
+    return List.of(
+        Value.ofDouble(file.keyMinimum()),
+        Value.ofDouble(file.getKeyMaximum()),
+        Value.ofLong(file.idMinimum()),
+        Value.ofLong(file.idMaximum()),
+        Value.ofLong(file.seenMinimumMicros()),
+        Value.ofLong(file.seenMaximumMicros()),
+        Value.ofString(file.tagMinimum()),
+        Value.ofString(file.tagMaximum()));
+  }
+
   private static Predicate createPartitionPredicate(PartitionRange range) {
     return range.getSize() == 1
         ? Predicates.equal("part", range.first())
@@ -96,6 +130,6 @@ final class BenchSchema {
   }
 
   private static int getFieldId(int columnIndex) {
-    return DEFINITION.getSchema().getFields().get(columnIndex).id();
+    return BASE_SCHEMA.getFields().get(columnIndex).id();
   }
 }

@@ -14,6 +14,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,8 @@ final class Preloader {
   private static final int COMMITS_PER_CLEANUP = 500_000;
 
   private final TableGroup group;
+  private final TableDefinition definition;
+  private final BenchSchema schema;
   private final long seed;
   private final int commitCount;
   private final FileArray files;
@@ -45,6 +48,8 @@ final class Preloader {
   Preloader(TableGroup group, long seed) {
     this.group = group;
     this.seed = seed;
+    definition = BenchSchema.createDefinition(group.columnCount());
+    schema = new BenchSchema(definition);
     // Files need commits even if the workload asks for no history.
     commitCount =
         group.logEntryCount() > 0
@@ -55,7 +60,7 @@ final class Preloader {
 
   Preload preloadTable(ObjectStore warehouse, String tableName) {
     try (Catalog catalog = Catalog.builder().setObjectStore(warehouse).build()) {
-      Table table = catalog.createTable(tableName, BenchSchema.DEFINITION);
+      Table table = catalog.createTable(tableName, definition);
       // Each writer has a lease, and a small table gets few.
       int writerCount = Math.min(WRITER_COUNT, 1 + commitCount / 100);
       List<AsyncTable> writers =
@@ -104,7 +109,7 @@ final class Preloader {
         .beginAppend()
         .thenComposeAsync(
             append -> {
-              AppendWrite write = new AppendWrite(append);
+              AppendWrite write = new AppendWrite(schema, append);
               addFiles(write, commitIndex);
               return write.commitBatch(batch).whenComplete((answer, failure) -> write.close());
             })

@@ -20,11 +20,16 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** One simulated client: a table handle with its own lease and its own timers. */
-record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration maxStaleness)
+record TablelogClient(
+    AsyncTable table, BenchSchema schema, SuspendableScheduler scheduler, Duration maxStaleness)
     implements TableClient {
+  TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration maxStaleness) {
+    this(table, new BenchSchema(table.getDefinition()), scheduler, maxStaleness);
+  }
+
   @Override
   public CompletableFuture<PendingWrite> beginAppend() {
-    return table.beginAppend().thenApply(AppendWrite::new);
+    return table.beginAppend().thenApply(append -> new AppendWrite(schema, append));
   }
 
   @Override
@@ -34,7 +39,8 @@ record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration
         .thenCompose(
             transaction ->
                 scanFiles(transaction, BenchSchema.createPredicate(query), readSet)
-                    .<PendingWrite>thenApply(files -> new TransactionWrite(transaction, files))
+                    .<PendingWrite>thenApply(
+                        files -> new TransactionWrite(schema, transaction, files))
                     .exceptionallyCompose(
                         failure ->
                             transaction
@@ -47,10 +53,15 @@ record TablelogClient(AsyncTable table, SuspendableScheduler scheduler, Duration
     return switch (readSet) {
       case NONE ->
           table
-              .planScanAt(predicate, transaction.getSnapshot().getVersion())
+              .planScanAt(
+                  predicate, transaction.getSnapshot().getVersion(), BenchSchema.REMOVAL_STATISTICS)
               .thenApply(ScanPlan::files);
-      case FILES -> transaction.scanFilesForCompaction(predicate);
-      case PARTITIONS, PREDICATE -> transaction.scanFiles(predicate);
+      case FILES -> transaction.scanFilesForCompaction(predicate, BenchSchema.REMOVAL_STATISTICS);
+      case PARTITIONS, PREDICATE ->
+          transaction
+              .getSnapshot()
+              .withStatistics(BenchSchema.REMOVAL_STATISTICS)
+              .scanFilesAsync(predicate);
     };
   }
 

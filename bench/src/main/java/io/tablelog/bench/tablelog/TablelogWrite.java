@@ -20,6 +20,12 @@ import java.util.stream.Stream;
 
 /** What appends and transactions have in common. */
 abstract class TablelogWrite implements PendingWrite {
+  private final BenchSchema schema;
+
+  TablelogWrite(BenchSchema schema) {
+    this.schema = schema;
+  }
+
   abstract FileAllocator getFileAllocator();
 
   abstract void addDataFiles(List<DataFile> files);
@@ -32,7 +38,7 @@ abstract class TablelogWrite implements PendingWrite {
     List<String> paths = Stream.generate(allocator::allocatePath).limit(files.size()).toList();
     addDataFiles(
         IntStream.range(0, files.size())
-            .mapToObj(index -> BenchSchema.createDataFile(paths.get(index), files.get(index)))
+            .mapToObj(index -> schema.createDataFile(paths.get(index), files.get(index)))
             .toList());
     return paths;
   }

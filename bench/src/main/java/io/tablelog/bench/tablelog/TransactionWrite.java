@@ -20,7 +20,8 @@ final class TransactionWrite extends TablelogWrite {
 
   private record DatedFile(DataFile file, long creationMicros) {}
 
-  TransactionWrite(AsyncTransaction transaction, List<DataFile> scannedFiles) {
+  TransactionWrite(BenchSchema schema, AsyncTransaction transaction, List<DataFile> scannedFiles) {
+    super(schema);
     this.transaction = transaction;
     this.scannedFiles = scannedFiles;
   }

@@ -1,9 +1,14 @@
 package io.tablelog.cli.demo;
 
+import com.google.common.collect.Lists;
 import io.tablelog.client.BatchId;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -15,7 +20,7 @@ import java.util.stream.LongStream;
  */
 record DemoBatch(int writerIndex, int batchNumber) {
   static final String TABLE_NAME = "user_tags";
-  static final String SCHEMA = "id bigint not null, tag string, seen timestamp, score int";
+
   static final int GROUP_SIZE = 200;
   static final int BACKFILL_INDEX = 0;
   static final int MERGE_INDEX = 9;
@@ -24,6 +29,18 @@ record DemoBatch(int writerIndex, int batchNumber) {
   private static final long GROUPS_PER_WRITER = 1000;
   private static final List<String> TAGS = List.of("garden", "kitchen", "sports", "toys");
   private static final Instant FIRST_SEEN = Instant.parse("2025-01-01T00:00:00Z");
+
+  /** These make the table 30 columns wide. */
+  private static final int ATTRIBUTE_COUNT = 26;
+
+  static final TableDefinition DEFINITION =
+      TableDefinition.parseText(
+          "id bigint not null, tag string, seen timestamp, score int"
+              + IntStream.range(0, ATTRIBUTE_COUNT)
+                  .mapToObj(
+                      index -> ", attribute_" + index + (index % 2 == 0 ? " bigint" : " string"))
+                  .collect(Collectors.joining()),
+          "tag");
 
   BatchId toBatchId() {
     String writerId =
@@ -49,20 +66,26 @@ record DemoBatch(int writerIndex, int batchNumber) {
   }
 
   RowSource createSource() {
-    return RowSource.ofRows(List.of("id", "tag", "seen", "score"), createRows());
+    return RowSource.ofRows(
+        DEFINITION.getSchema().getFields().stream().map(Field::name).toList(), createRows());
   }
 
   /** Returns the rows, whose score is the batch number. */
   List<List<Object>> createRows() {
     return listGroups().stream()
         .flatMapToLong(group -> LongStream.range(group * GROUP_SIZE, (group + 1) * GROUP_SIZE))
-        .mapToObj(
-            id ->
-                List.<Object>of(
-                    id,
-                    TAGS.get((int) (id % TAGS.size())),
-                    FIRST_SEEN.plusSeconds(id),
-                    batchNumber))
+        .mapToObj(this::createRow)
         .toList();
+  }
+
+  private List<Object> createRow(long id) {
+    List<Object> row =
+        Lists.newArrayList(
+            id, TAGS.get((int) (id % TAGS.size())), FIRST_SEEN.plusSeconds(id), batchNumber);
+    for (int index = 0; index < ATTRIBUTE_COUNT; index++) {
+      long value = id * (index + 1) % 10_007;
+      row.add(index % 2 == 0 ? value : "value-" + value);
+    }
+    return row;
   }
 }

@@ -9,7 +9,6 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.log.LogFile;
-import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.DataEngine;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
@@ -45,9 +44,7 @@ final class TableJobs implements AutoCloseable {
   }
 
   JobResult createTable(DemoBatch backfill) {
-    Table table =
-        catalog.createTable(
-            DemoBatch.TABLE_NAME, TableDefinition.parseText(DemoBatch.SCHEMA, "tag"));
+    Table table = catalog.createTable(DemoBatch.TABLE_NAME, DemoBatch.DEFINITION);
     return commitJob(engine.appendRows(table, backfill.createSource()), backfill);
   }
 

@@ -8,6 +8,7 @@ import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.index.PartLayout;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.state.TableState;
@@ -40,9 +41,11 @@ public final class CheckpointWriter {
   /** Writes the parts of a checkpoint of {@code state}, and returns its manifest. */
   static CompletableFuture<CheckpointManifest> writeParts(
       TableState state, PartWriter writer, boolean rewriteAll) {
+    PartLayout layout =
+        state.getHeader().getFormat().getVersion() >= 2 ? PartLayout.COLUMNS : PartLayout.ROWS;
     return state
         .files()
-        .writeCheckpoint(state.getVersion(), writer, rewriteAll)
+        .writeCheckpoint(state.getVersion(), layout, writer, rewriteAll)
         .thenCombine(
             state
                 .base()

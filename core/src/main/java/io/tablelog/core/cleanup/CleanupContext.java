@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.FileSet;
@@ -76,7 +77,11 @@ record CleanupContext(
     return Futures.repeatStep(
         () ->
             index
-                .scanFiles(BoundPredicate.ALWAYS_TRUE, resumeToken[0], PAGE_BYTE_COUNT)
+                .scanFiles(
+                    BoundPredicate.ALWAYS_TRUE,
+                    StatisticsSelection.NONE,
+                    resumeToken[0],
+                    PAGE_BYTE_COUNT)
                 .thenApplyAsync(
                     page -> {
                       page.files().forEach(visitor);

@@ -13,6 +13,7 @@ import io.tablelog.core.format.Retention;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.head.StatisticsResolver;
 import io.tablelog.core.head.VersionResolver;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
@@ -24,6 +25,7 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -180,6 +182,7 @@ public final class HistoryChecker {
               }
               Entry entry = entries.next();
               return loadNeededFiles(readSet, entry.getData())
+                  .thenCompose(files -> loadOmittedStatistics(readSet, entry, files))
                   .thenApply(
                       files -> {
                         Optional.ofNullable(readSet.findConflict(entry, files))
@@ -197,6 +200,25 @@ public final class HistoryChecker {
             FileSets.loadFiles(
                 change.getRemoved(), parts, part -> readSet.needsPart(change, part, false)),
             ChangedFiles::new);
+  }
+
+  /** Gives the removals of {@code entry} the statistics on which a conflict depends. */
+  private CompletableFuture<ChangedFiles> loadOmittedStatistics(
+      ReadSet readSet, Entry entry, ChangedFiles files) {
+    List<DataFile> decided = new ArrayList<>();
+    List<DataFile> undecided = new ArrayList<>();
+    for (DataFile file : files.getRemoved()) {
+      (readSet.needsStatistics(entry.getData(), file) ? undecided : decided).add(file);
+    }
+    if (undecided.isEmpty()) {
+      return completedFuture(files);
+    }
+    return new StatisticsResolver(follower, versions)
+        .loadStatistics(undecided, readSet.getStatistics(), entry.getVersion() - 1)
+        .thenApply(
+            loaded ->
+                new ChangedFiles(
+                    files.addedLists(), List.of(FileList.of(decided), FileList.of(loaded))));
   }
 
   private static CompletableFuture<Optional<Refusal>> findMissingFile(

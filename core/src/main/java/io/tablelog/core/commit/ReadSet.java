@@ -8,6 +8,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.PartReference;
@@ -28,6 +29,7 @@ final class ReadSet {
   private final long readVersion;
   private final boolean restores;
   private final List<BoundPredicate> predicates;
+  private final StatisticsSelection statistics;
   private final SortedSet<DataFile> removedFiles;
   private final @Nullable Range<DataFile> removedRange;
   private final @Nullable Range<Partition> removedPartitions;
@@ -39,6 +41,7 @@ final class ReadSet {
         restores
             ? List.of(BoundPredicate.ALWAYS_TRUE)
             : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
+    statistics = StatisticsSelection.of(new BoundPredicate.Or(predicates).getFieldIds());
     // A staged list is already sorted, so this takes one comparison per file.
     removedFiles = ImmutableSortedSet.copyOf(files.getRemoved());
     removedRange =
@@ -72,6 +75,16 @@ final class ReadSet {
     return change.getAdded().getPartsList().stream().anyMatch(part -> needsPart(change, part, true))
         || change.getRemoved().getPartsList().stream()
             .anyMatch(part -> needsPart(change, part, false));
+  }
+
+  /** Returns the columns that the read predicates filter on. */
+  StatisticsSelection getStatistics() {
+    return statistics;
+  }
+
+  /** Returns whether a conflict with {@code removed} depends on statistics that it omits. */
+  boolean needsStatistics(DataChange change, DataFile removed) {
+    return changesReadRows(change) && mayHaveRead(removed) && statistics.isOmittedFrom(removed);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tablelog.core.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
@@ -178,12 +179,17 @@ final class Round {
   }
 
   private static @Nullable Decision checkEntries(
-      ReadSet readSet, List<Entry> entries, Postponed ifStaged) {
+      ReadSet readSet, List<Entry> entries, Postponed ifUndecided) {
     for (Entry entry : entries) {
       if (readSet.needsAnyPart(entry.getData())) {
-        return ifStaged;
+        return ifUndecided;
       }
-      Refusal conflict = readSet.findConflict(entry, ChangedFiles.decodeInline(entry.getData()));
+      ChangedFiles files = ChangedFiles.decodeInline(entry.getData());
+      if (Iterables.any(
+          files.getRemoved(), file -> readSet.needsStatistics(entry.getData(), file))) {
+        return ifUndecided;
+      }
+      Refusal conflict = readSet.findConflict(entry, files);
       if (conflict != null) {
         return Decision.refuseCommit(conflict);
       }

@@ -2,15 +2,16 @@ package io.tablelog.core.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.head.StatisticsResolver;
 import io.tablelog.core.head.VersionResolver;
-import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.index.ScanExecutor;
 import io.tablelog.core.log.LogReader;
@@ -18,6 +19,7 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.log.TimeSearch;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.StatisticsLookup;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
@@ -38,10 +40,12 @@ final class SnapshotReader {
   /** Evaluating a larger predicate is a long computation, even on the files of one partition. */
   private static final int MAX_SHORT_PREDICATE_BYTE_COUNT = 8 << 10;
 
-  private record PageQuery(
-      BoundPredicate predicate, ByteString resumeToken, ScanExecutor executor) {
-    CompletableFuture<FilePage> scanIndex(FileIndex index) {
-      return index.scanFiles(predicate, resumeToken, PAGE_BYTE_COUNT, executor);
+  private record PageQuery(BoundPredicate predicate, ReadRequest request, ScanExecutor executor) {
+    CompletableFuture<FilePage> scanIndex(TableVersion version) {
+      StatisticsSelection statistics = selectStatistics(request, version.header().getFormat());
+      return version
+          .files()
+          .scanFiles(predicate, statistics, request.getResumeToken(), PAGE_BYTE_COUNT, executor);
     }
   }
 
@@ -69,10 +73,7 @@ final class SnapshotReader {
     Optional<PageQuery> query =
         request.hasPredicate()
             ? Optional.of(
-                new PageQuery(
-                    BoundPredicate.fromProto(request.getPredicate()),
-                    request.getResumeToken(),
-                    execution))
+                new PageQuery(BoundPredicate.fromProto(request.getPredicate()), request, execution))
             : Optional.empty();
     return switch (request.getSelectorCase()) {
       case SELECTOR_NOT_SET ->
@@ -113,7 +114,7 @@ final class SnapshotReader {
       hasPlanned = true;
       executor.execute(
           () -> {
-            var unused = query.get().scanIndex(known.files());
+            var unused = query.get().scanIndex(known.toVersion());
           });
     }
     return confirmed;
@@ -145,6 +146,7 @@ final class SnapshotReader {
                     .formatted(state.getVersion(), request.getMinimumVersion()));
           }
           return readPage(request, query, state.toVersion())
+              .thenCompose(page -> answerStatisticsLookup(request, state, page))
               .thenCompose(page -> addHeadFields(request, state, page));
         });
   }
@@ -179,10 +181,33 @@ final class SnapshotReader {
         ? completedFuture(response)
         : query
             .get()
-            .scanIndex(version.files())
+            .scanIndex(version)
             .thenApply(
                 page ->
                     response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
+  }
+
+  private CompletableFuture<ReadResponse.Builder> answerStatisticsLookup(
+      ReadRequest request, TableState head, ReadResponse.Builder response) {
+    if (!request.hasStatisticsLookup()) {
+      return completedFuture(response);
+    }
+    StatisticsLookup lookup = request.getStatisticsLookup();
+    return new StatisticsResolver(follower, versions)
+        .loadStatistics(
+            FileList.fromBytes(lookup.getFiles()),
+            selectStatistics(request, head.getHeader().getFormat()),
+            lookup.getVersion())
+        .thenApply(
+            files ->
+                response.setFiles(FileList.of(files).limitByteCount(PAGE_BYTE_COUNT).toBytes()));
+  }
+
+  /** In format version 1, a client needs all of a file's statistics to remove it. */
+  private static StatisticsSelection selectStatistics(ReadRequest request, TableFormat format) {
+    return request.hasStatistics() && format.getVersion() >= 2
+        ? StatisticsSelection.of(request.getStatistics().getFieldIdsList())
+        : StatisticsSelection.ALL;
   }
 
   private CompletableFuture<ReadResponse> addHeadFields(

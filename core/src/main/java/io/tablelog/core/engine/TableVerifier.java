@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.head.HeadProbe;
@@ -115,7 +116,11 @@ final class TableVerifier {
             () ->
                 state
                     .files()
-                    .scanFiles(BoundPredicate.ALWAYS_TRUE, token[0], PAGE_BYTE_COUNT)
+                    .scanFiles(
+                        BoundPredicate.ALWAYS_TRUE,
+                        StatisticsSelection.ALL,
+                        token[0],
+                        PAGE_BYTE_COUNT)
                     .thenApply(
                         page -> {
                           page.files().forEach(file -> expectFile(file, Long.MAX_VALUE));

@@ -35,6 +35,8 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   /** Follows the identity if statistics are omitted. No column's statistics start like this. */
   private static final byte[] OMISSION_MARKER = {0, 0x40};
 
+  private static final int OMISSION_BYTE_COUNT = OMISSION_MARKER.length + Long.BYTES;
+
   final byte[] bytes;
   final int offset;
   final int end;
@@ -207,19 +209,34 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    * it be added.
    */
   public DataFile retainStatistics(IntPredicate keepsField) {
-    ByteWriter writer = new ByteWriter(end - offset);
-    writer.writeBytes(bytes, offset, getIdentityEnd());
-    writer.writeBytes(OMISSION_MARKER, 0, OMISSION_MARKER.length);
-    writer.writeBytes(Longs.toByteArray(computeContentHash()), 0, Long.BYTES);
+    ByteWriter writer = beginOmission();
     boolean omitsAny = false;
     for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
       if (keepsField.test(cursor.fieldId)) {
-        cursor.copyColumn(writer);
+        writer.writeVarint(cursor.fieldId);
+        cursor.copyValues(writer);
       } else {
         omitsAny = true;
       }
     }
     return omitsAny ? new DataFile(writer.toBytes(), 0, writer.length) : this;
+  }
+
+  /**
+   * Returns this file with the statistics of {@code other}, for which {@link #hasContentOf} holds.
+   */
+  public DataFile withStatisticsOf(DataFile other) {
+    ByteWriter writer =
+        new ByteWriter(getIdentityEnd() - offset + other.end - other.getIdentityEnd());
+    writer.writeBytes(bytes, offset, getIdentityEnd());
+    writer.writeBytes(other.bytes, other.getIdentityEnd(), other.end);
+    return new DataFile(writer.toBytes(), 0, writer.length);
+  }
+
+  /** Returns whether {@code other} differs at most in its attributes and in omitted statistics. */
+  public boolean hasContentOf(DataFile other) {
+    return Arrays.equals(bytes, offset, end, other.bytes, other.offset, other.end)
+        || computeContentHash() == other.computeContentHash();
   }
 
   /** Returns whether {@link #retainStatistics} has omitted any of the original statistics. */
@@ -229,10 +246,9 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns whether {@code other} has the same identity and hash, and all of these statistics. */
   public boolean isCopyOf(DataFile other) {
-    return Arrays.equals(bytes, offset, end, other.bytes, other.offset, other.end)
-        || (compareTo(other) == 0
-            && computeContentHash() == other.computeContentHash()
-            && (!omitsStatistics() || hasOnlyStatisticsOf(other)));
+    return compareTo(other) == 0
+        && hasContentOf(other)
+        && (!omitsStatistics() || hasOnlyStatisticsOf(other));
   }
 
   /** Returns the statistics of all columns that have any, by ascending field id. */
@@ -288,6 +304,14 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return Arrays.compareUnsigned(bytes, offset, end, key, 0, key.length);
   }
 
+  /**
+   * Like {@link #compareTo}, but also orders the descriptions of one file. It parses neither file,
+   * so it sorts faster.
+   */
+  public int compareEncodings(DataFile other) {
+    return Arrays.compareUnsigned(bytes, offset, end, other.bytes, other.offset, other.end);
+  }
+
   @Override
   public int compareTo(DataFile other) {
     // No identity is a prefix of another, so the length of either one bounds the comparison.
@@ -337,6 +361,15 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     }
   }
 
+  /** Like {@link #retainStatistics} for no field, without parsing the statistics. */
+  DataFile omitStatistics() {
+    if (end == getIdentityEnd() + (omitsStatistics() ? OMISSION_BYTE_COUNT : 0)) {
+      return this;
+    }
+    ByteWriter writer = beginOmission();
+    return new DataFile(writer.toBytes(), 0, writer.length);
+  }
+
   StatisticsCursor seekStatistics() {
     ByteReader reader = new ByteReader(bytes, getIdentityEnd(), end);
     if (omitsStatistics()) {
@@ -363,6 +396,15 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
         getPhysicalRowCount());
   }
 
+  /** Returns a writer that holds the identity, the omission marker and the content hash. */
+  private ByteWriter beginOmission() {
+    ByteWriter writer = new ByteWriter(getIdentityEnd() - offset + OMISSION_BYTE_COUNT);
+    writer.writeBytes(bytes, offset, getIdentityEnd());
+    writer.writeBytes(OMISSION_MARKER, 0, OMISSION_MARKER.length);
+    writer.writeBytes(Longs.toByteArray(computeContentHash()), 0, Long.BYTES);
+    return writer;
+  }
+
   private boolean hasOmissionMarker(int position) {
     return end - position >= OMISSION_MARKER.length
         && bytes[position] == OMISSION_MARKER[0]
@@ -383,7 +425,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return content.hashRange(content.offset, content.end);
   }
 
-  private int getIdentityEnd() {
+  int getIdentityEnd() {
     int knownEnd = identityEnd;
     if (knownEnd != 0) {
       return knownEnd;

@@ -98,6 +98,13 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     return (index >= 0 ? index : -index - 2) - firstIndex;
   }
 
+  /**
+   * Returns the leading files that fit in {@code maxByteCount}, but at least one if there is any.
+   */
+  public FileList limitByteCount(long maxByteCount) {
+    return subList(0, Math.max(countFilesWithin(maxByteCount), Math.min(size, 1)));
+  }
+
   /** Computes the wrapping sum of the files' hashes, which does not depend on their order. */
   public long getDigest() {
     long digest = 0;

@@ -22,7 +22,7 @@ final class StatisticsCursor {
   private static final int FLAG_LIMIT = 64;
 
   private final ByteReader reader;
-  private int columnOffset;
+  private int valuesOffset;
   final byte[] bytes;
   int fieldId = -1;
   long nullCount;
@@ -65,11 +65,17 @@ final class StatisticsCursor {
     if (!reader.hasRemaining()) {
       return false;
     }
-    columnOffset = reader.position;
     int nextFieldId = reader.readInt();
     checkArgument(
         nextFieldId > fieldId, "Statistics of fieldId=%s are repeated or unordered", nextFieldId);
     fieldId = nextFieldId;
+    readValues();
+    return true;
+  }
+
+  /** Reads the counts and bounds of one column. */
+  void readValues() {
+    valuesOffset = reader.position;
     int flags = reader.readByte();
     checkArgument(flags < FLAG_LIMIT, "Statistics have unknown flags=%s", flags);
     nullCount = readCount(flags & COUNT_MASK);
@@ -78,7 +84,6 @@ final class StatisticsCursor {
     lowerEnd = reader.position;
     upperOffset = (flags & HAS_UPPER_BOUND) == 0 ? ABSENT : reader.skipString();
     upperEnd = reader.position;
-    return true;
   }
 
   /** Moves forward to {@code targetFieldId}, and returns whether it has statistics. */
@@ -102,8 +107,9 @@ final class StatisticsCursor {
         fieldId);
   }
 
-  void copyColumn(ByteWriter writer) {
-    writer.writeBytes(bytes, columnOffset, reader.position);
+  /** Appends what {@link #readValues} has read. */
+  void copyValues(ByteWriter writer) {
+    writer.writeBytes(bytes, valuesOffset, reader.position);
   }
 
   ColumnStatistics toStatistics() {

@@ -3,6 +3,8 @@ package io.tablelog.core.index;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.part.Cacheable;
 import io.tablelog.core.schema.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,12 +12,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An interval tree over one column's bounds in one side of a part, of about 5 bytes per file. Files
- * are ordered by lower bound, and each node holds the range of the bounds below it. Bounds are
- * rounded, so a search returns a superset of the matching files. The time of a search is mostly
- * cache misses, so the tree is two flat arrays.
+ * An interval tree over one column's bounds in the added files of a part, of about 5 bytes per
+ * file. Files are ordered by lower bound, and each node holds the range of the bounds below it.
+ * Bounds are rounded, so a search returns a superset of the matching files. The time of a search is
+ * mostly cache misses, so the tree is two flat arrays.
  */
-final class BoundsIndex {
+final class BoundsIndex implements Cacheable {
   private static final int FAN_OUT = 16;
   private static final int FAN_OUT_BIT_COUNT = Integer.numberOfTrailingZeros(FAN_OUT);
   private static final int OBJECT_OVERHEAD_BYTE_COUNT = 80;
@@ -89,7 +91,15 @@ final class BoundsIndex {
     return candidates.toSortedArray();
   }
 
-  long getMemoryByteCount() {
+  /**
+   * Estimates the size of an index of {@code part}, from typical sizes of a file in each layout.
+   */
+  static long estimateByteCount(StoredPart part) {
+    return part.getBodyByteCount() / (part.getLayout() == PartLayout.COLUMNS ? 10 : 20);
+  }
+
+  @Override
+  public long getMemoryByteCount() {
     return OBJECT_OVERHEAD_BYTE_COUNT
         + (long) commonPrefix.length
         + (long) Integer.BYTES * entries.length
@@ -162,7 +172,9 @@ final class BoundsIndex {
       SortedFiles files, int fieldId, boolean isFloatingPoint) {
     byte[] @Nullable [] bounds = new byte[2 * files.getFileCount()][];
     int position = 0;
-    for (DataFile file : Iterables.concat(files.getBlocks())) {
+    List<FileList> slices =
+        files.createInput(List.of(new Span(0, files.getFileCount())), false).slices();
+    for (DataFile file : Iterables.concat(slices)) {
       ColumnStatistics statistics = file.findStatistics(fieldId);
       if (statistics != null) {
         bounds[position] = toBytes(statistics.lowerBound());

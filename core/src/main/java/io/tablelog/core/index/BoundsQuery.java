@@ -15,14 +15,7 @@ final class BoundsQuery {
   private final int fieldId;
   private final boolean isFloatingPoint;
   private final BoundsIndex.EncodedRange[] ranges;
-  private final PartStore.Variant<PartBounds> variant;
-
-  /** The ascending indexes of the files that may match, in each side of a {@link Source}. */
-  record Candidates(int[] added, int[] removed) {
-    int countFiles() {
-      return added.length + removed.length;
-    }
-  }
+  private final PartStore.Variant<BoundsIndex> variant;
 
   private BoundsQuery(int fieldId, boolean isFloatingPoint, List<ValueRange> ranges) {
     this.fieldId = fieldId;
@@ -33,7 +26,7 @@ final class BoundsQuery {
             .toArray(BoundsIndex.EncodedRange[]::new);
     String name = (isFloatingPoint ? "float-bounds-" : "bounds-") + fieldId;
     // Each part compares the name with that of its last search.
-    variant = new PartStore.Variant<>(name.intern(), PartBounds.class, /* isSummary= */ true);
+    variant = new PartStore.Variant<>(name.intern(), BoundsIndex.class, /* isSummary= */ true);
   }
 
   /** Chooses among {@code fieldIds}, preferring two-sided ranges. Null if none is constrained. */
@@ -51,15 +44,16 @@ final class BoundsQuery {
     return best;
   }
 
-  /** Searches the index of {@code part} if that is cached, and otherwise returns null. */
-  @Nullable Candidates searchCachedIndex(StoredPart part, PartStore store) {
-    PartBounds bounds = part.findBounds(variant, store);
-    return bounds == null ? null : searchBounds(part, bounds);
+  /**
+   * Returns the ascending indexes of the added files that may match, or null if no index is cached.
+   */
+  int @Nullable [] searchCachedIndex(StoredPart part, PartStore store) {
+    BoundsIndex bounds = part.findBounds(variant, store);
+    return bounds == null ? null : bounds.findCandidates(ranges);
   }
 
-  /** Searches {@code files}, the result of loading {@code part}, and builds their index first. */
-  CompletableFuture<Candidates> searchFiles(StoredPart part, FilePart files, PartStore store) {
-    FilePart stored = part.isNegated() ? files.negateFiles() : files;
+  /** Searches {@code added}, the added files of {@code part}, and builds their index first. */
+  CompletableFuture<int[]> searchFiles(StoredPart part, SortedFiles added, PartStore store) {
     return store
         .deriveValue(
             part.getReference(),
@@ -67,19 +61,8 @@ final class BoundsQuery {
             () ->
                 Work.computeValue(
                     store.getScheduler().getBackgroundExecutor(),
-                    stored.countFiles() > Work.MAX_INLINE_FILE_COUNT,
-                    () ->
-                        new PartBounds(
-                            new BoundsIndex(stored.added(), fieldId, isFloatingPoint),
-                            new BoundsIndex(stored.removed(), fieldId, isFloatingPoint))))
-        .thenApply(bounds -> searchBounds(part, bounds));
-  }
-
-  private Candidates searchBounds(StoredPart part, PartBounds bounds) {
-    int[] added = bounds.added().findCandidates(ranges);
-    int[] removed = bounds.removed().findCandidates(ranges);
-    return part.isNegated()
-        ? new Candidates(/* added= */ removed, /* removed= */ added)
-        : new Candidates(added, removed);
+                    added.getFileCount() > Work.MAX_INLINE_FILE_COUNT,
+                    () -> new BoundsIndex(added, fieldId, isFloatingPoint)))
+        .thenApply(bounds -> bounds.findCandidates(ranges));
   }
 }

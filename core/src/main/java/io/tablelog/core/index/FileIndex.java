@@ -7,6 +7,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
@@ -16,8 +17,10 @@ import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The live files at one version: a checkpoint's parts, which load lazily through the {@link
@@ -85,13 +88,18 @@ public final class FileIndex {
    * Returns the next files that may match, in ascending order. A warm, narrow scan completes before
    * this method returns.
    *
+   * @param statistics what the files have besides the statistics of the predicate's columns
    * @param resumeToken empty, or from the previous page of any index that has the same files
    * @param maxByteCount limits the page's encoding, but a page has one file if any remain
    */
   public CompletableFuture<FilePage> scanFiles(
-      BoundPredicate predicate, ByteString resumeToken, int maxByteCount) {
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      ByteString resumeToken,
+      int maxByteCount) {
     return scanFiles(
         predicate,
+        statistics,
         resumeToken,
         maxByteCount,
         store.getScheduler().getBackgroundExecutor()::execute);
@@ -99,11 +107,21 @@ public final class FileIndex {
 
   /** Like the other form, but every long computation of the scan runs on {@code executor}. */
   public CompletableFuture<FilePage> scanFiles(
-      BoundPredicate predicate, ByteString resumeToken, int maxByteCount, ScanExecutor executor) {
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      ByteString resumeToken,
+      int maxByteCount,
+      ScanExecutor executor) {
     return Futures.callOperation(
         () ->
             new PageScan(
-                    sources, store, predicate, resumeToken.toByteArray(), maxByteCount, executor)
+                    sources,
+                    store,
+                    predicate,
+                    statistics,
+                    resumeToken.toByteArray(),
+                    maxByteCount,
+                    executor)
                 .readPage());
   }
 
@@ -118,32 +136,53 @@ public final class FileIndex {
         () -> new FileLookup(files, store).findMissing(sources));
   }
 
-  /** Loads and verifies every part that is not cached. */
+  /**
+   * Maps {@code files} to their additions, with {@code statistics}. The index has the addition of
+   * every live file, and that of a removed file until a checkpoint cancels it.
+   */
+  public CompletableFuture<Map<DataFile, DataFile>> findAdditions(
+      List<DataFile> files, StatisticsSelection statistics) {
+    if (files.isEmpty()) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    return Work.runUrgentTask(
+        store,
+        files.size() > Work.MAX_INLINE_FILE_COUNT / 4,
+        () -> new FileLookup(files, store).findAdditions(sources, statistics));
+  }
+
+  /** Loads and verifies every part that is not cached, without its statistics columns. */
   public CompletableFuture<Void> loadAll() {
-    return loadParts(sources.listStoredParts());
+    return loadParts(sources.listStoredParts(), part -> StatisticsSelection.NONE);
   }
 
   /**
    * Writes a checkpoint of this index. Every part that it writes is in the manifest.
    *
    * @param version the table version that this index represents
+   * @param layout that of all the parts; a change of layout implies {@code rewriteAll}
    * @param rewriteAll whether to reuse no part, at a cost in proportion to the table
    */
   public CompletableFuture<FileIndexManifest> writeCheckpoint(
-      long version, PartWriter writer, boolean rewriteAll) {
+      long version, PartLayout layout, PartWriter writer, boolean rewriteAll) {
     checkArgument(version >= lastVersion, "version=%s is before version %s", version, lastVersion);
-    IndexWriter indexWriter = new IndexWriter(sources, store, version, writer);
+    IndexWriter indexWriter = new IndexWriter(sources, store, version, layout, writer);
+    boolean changesLayout =
+        sources.checkpointParts().getParts().stream().anyMatch(part -> part.getLayout() != layout);
     return Work.runInBackground(
         store,
         () ->
-            rewriteAll ? indexWriter.rewriteAll() : indexWriter.writeIncrement(base.mergeCredit()));
+            rewriteAll || changesLayout
+                ? indexWriter.rewriteAll()
+                : indexWriter.writeIncrement(base.mergeCredit()));
   }
 
   /**
    * Loads the parts of {@code manifest} that warm scans would otherwise wait for after a rebase.
    */
   public CompletableFuture<Void> prefetchParts(FileIndexManifest manifest) {
-    return Work.runInBackground(store, () -> loadParts(findReplacementParts(manifest)));
+    return Work.runInBackground(
+        store, () -> loadParts(findReplacementParts(manifest), this::findUsedStatistics));
   }
 
   /**
@@ -191,7 +230,8 @@ public final class FileIndex {
 
   private List<StoredPart> findReplacementParts(FileIndexManifest manifest) {
     List<StoredPart> current = sources.listStoredParts();
-    List<StoredPart> resident = current.stream().filter(part -> part.isResident(store)).toList();
+    List<StoredPart> resident =
+        current.stream().filter(part -> part.isResident(StatisticsSelection.NONE, store)).toList();
     if (resident.isEmpty()) {
       return List.of();
     }
@@ -214,12 +254,23 @@ public final class FileIndex {
         .toList();
   }
 
-  private CompletableFuture<Void> loadParts(List<StoredPart> parts) {
+  /** Returns the columns that scans have loaded in the key range of {@code replacement}. */
+  private StatisticsSelection findUsedStatistics(StoredPart replacement) {
+    return StatisticsSelection.of(
+        sources.findOverlapping(List.of(replacement.getRange())).stream()
+            .flatMap(part -> part.listResidentFieldIds(store).stream())
+            .toList());
+  }
+
+  private CompletableFuture<Void> loadParts(
+      List<StoredPart> parts, Function<StoredPart, StatisticsSelection> selectStatistics) {
     // The results are dropped, so that parts can be evicted while later ones load.
     return Futures.mapConcurrently(
             parts,
             LOAD_CONCURRENCY,
-            part -> part.loadFiles(store, LoadPriority.BULK).thenAccept(files -> {}))
+            part ->
+                part.loadFiles(selectStatistics.apply(part), store, LoadPriority.BULK)
+                    .thenAccept(files -> {}))
         .thenAccept(unused -> {});
   }
 

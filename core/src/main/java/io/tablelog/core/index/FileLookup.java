@@ -1,17 +1,25 @@
 package io.tablelog.core.index;
 
+import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Collectors;
 
-/** Finds which of many files are live, by a merge join with each source that may hold one. */
+/** Searches for many files, in each source that may hold one. */
 final class FileLookup {
   private static final int LOAD_CONCURRENCY = 64;
 
@@ -26,7 +34,101 @@ final class FileLookup {
     netCounts = new AtomicIntegerArray(this.files.length);
   }
 
+  /** Returns the files that are no copy of a live file. */
   CompletableFuture<List<DataFile>> findMissing(Sources sources) {
+    return Futures.mapConcurrently(
+            listRelevantSources(sources),
+            LOAD_CONCURRENCY,
+            source ->
+                source
+                    .loadFiles(StatisticsSelection.NONE, store, LoadPriority.INTERACTIVE)
+                    .thenAccept(this::countPart))
+        .thenCombine(findMismatchedFiles(sources), (unused, mismatched) -> listMissing(mismatched));
+  }
+
+  /**
+   * Maps each file to an addition with its content and with {@code statistics}, if {@code sources}
+   * have one. That addition may have other attributes, and may have been removed.
+   */
+  CompletableFuture<Map<DataFile, DataFile>> findAdditions(
+      Sources sources, StatisticsSelection statistics) {
+    Map<DataFile, DataFile> additions = new ConcurrentHashMap<>();
+    return Futures.mapConcurrently(
+            listRelevantSources(sources),
+            LOAD_CONCURRENCY,
+            source -> collectAdditions(source, statistics, additions))
+        .thenApply(unused -> additions);
+  }
+
+  /** Loads statistics only from a source whose body has one of the files. */
+  private CompletableFuture<Void> collectAdditions(
+      Source source, StatisticsSelection statistics, Map<DataFile, DataFile> additions) {
+    return source
+        .loadFiles(StatisticsSelection.NONE, store, LoadPriority.INTERACTIVE)
+        .thenApply(body -> locateFiles(body.added()))
+        .thenCompose(
+            indexes ->
+                indexes.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : source
+                        .loadFiles(statistics, store, LoadPriority.INTERACTIVE)
+                        .thenAccept(
+                            part ->
+                                indexes.forEach(
+                                    (file, index) ->
+                                        additions.put(
+                                            file,
+                                            statistics.projectFile(
+                                                part.added().describeFile(index))))));
+  }
+
+  /** Maps each file to the index of a description with its content in {@code stored}, if any. */
+  private Map<DataFile, Integer> locateFiles(SortedFiles stored) {
+    Map<DataFile, Integer> indexes = new HashMap<>();
+    int first =
+        stored.getFileCount() == 0 ? files.length : findIndex(stored.getFile(0).getSortKey());
+    for (DataFile file : Arrays.asList(files).subList(first, files.length)) {
+      int index = stored.findIndex(file.getSortKey());
+      if (index == stored.getFileCount()) {
+        break;
+      }
+      if (file.hasContentOf(stored.getFile(index))) {
+        indexes.put(file, index);
+      }
+    }
+    return indexes;
+  }
+
+  /**
+   * Returns the files with statistics that their additions lack. The content hash proves only the
+   * statistics of a description that omits none.
+   */
+  private CompletableFuture<Set<DataFile>> findMismatchedFiles(Sources sources) {
+    Set<Integer> fieldIds = new HashSet<>();
+    List<DataFile> unproven = new ArrayList<>();
+    for (DataFile file : files) {
+      List<ColumnStatistics> columns = file.omitsStatistics() ? file.getStatistics() : List.of();
+      if (!columns.isEmpty()) {
+        unproven.add(file);
+        columns.forEach(column -> fieldIds.add(column.fieldId()));
+      }
+    }
+    if (unproven.isEmpty()) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+    return new FileLookup(unproven, store)
+        .findAdditions(sources, StatisticsSelection.of(fieldIds))
+        .thenApply(
+            additions ->
+                unproven.stream()
+                    .filter(
+                        file ->
+                            !file.isCopyOf(
+                                file.withStatisticsOf(additions.getOrDefault(file, file))))
+                    .collect(Collectors.toSet()));
+  }
+
+  private List<Source> listRelevantSources(Sources sources) {
     KeyRange hull =
         KeyRange.coverPrefixes(files[0].getSortKey(), files[files.length - 1].getSortKey());
     List<Source> relevant = new ArrayList<>(sources.tail().getSegments());
@@ -35,11 +137,7 @@ final class FileLookup {
         relevant.add(part);
       }
     }
-    return Futures.mapConcurrently(
-            relevant,
-            LOAD_CONCURRENCY,
-            source -> source.loadFiles(store, LoadPriority.INTERACTIVE).thenAccept(this::countPart))
-        .thenApply(unused -> listMissing());
+    return relevant;
   }
 
   private int findIndex(byte[] key) {
@@ -60,8 +158,8 @@ final class FileLookup {
       DataFile stored = block.get(blockIndex);
       int comparison = stored.compareTo(file);
       if (comparison == 0) {
-        // A removal with other statistics or another hash would corrupt scans or the digest.
-        if (sign < 0 || file.isCopyOf(stored)) {
+        // A removal with another hash would corrupt the digest.
+        if (sign < 0 || file.hasContentOf(stored)) {
           netCounts.addAndGet(fileIndex, sign);
         }
         blockIndex++;
@@ -75,10 +173,11 @@ final class FileLookup {
     }
   }
 
-  private List<DataFile> listMissing() {
+  private List<DataFile> listMissing(Set<DataFile> mismatched) {
     List<DataFile> missing = new ArrayList<>();
     for (int index = 0; index < files.length; index++) {
-      if (netCounts.get(index) <= 0) {
+      if (netCounts.get(index) <= 0
+          || (!mismatched.isEmpty() && mismatched.contains(files[index]))) {
         missing.add(files[index]);
       }
     }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileMerger {
   /** Non-empty slices whose concatenation is sorted. */
-  record Input(List<FileList> slices, boolean isRemoval) {
+  record Input(List<FileList> slices, boolean isRemoval, int fileCount) {
+    Input(List<FileList> slices, boolean isRemoval) {
+      this(slices, isRemoval, slices.stream().mapToInt(FileList::size).sum());
+    }
+
     long getEncodedByteCount() {
       long byteCount = 0;
       for (FileList slice : slices) {
@@ -42,7 +46,7 @@ final class FileMerger {
     while (!cursors.isEmpty()) {
       Cursor lowest = cursors.remove();
       int count =
-          cursors.isEmpty() ? lowest.countRemaining() : lowest.countBelow(cursors.element());
+          cursors.isEmpty() ? lowest.countRemaining() : lowest.countBelow(cursors.element().head);
       if (count == 0) {
         if (!mergeEqualFiles(lowest, cursors, output)) {
           return false;
@@ -95,7 +99,8 @@ final class FileMerger {
     }
   }
 
-  private static final class Cursor implements Comparable<Cursor> {
+  /** A position in one input. */
+  static final class Cursor implements Comparable<Cursor> {
     private final Iterator<FileList> slices;
     private final boolean isRemoval;
     private FileList slice;
@@ -109,13 +114,17 @@ final class FileMerger {
       head = slice.get(0);
     }
 
+    DataFile getHead() {
+      return head;
+    }
+
     int countRemaining() {
       return slice.size() - index;
     }
 
-    int countBelow(Cursor other) {
-      return Search.findNext(index, slice.size(), i -> slice.get(i).compareTo(other.head) >= 0)
-          - index;
+    /** Returns how many files of the current slice are below {@code file}. */
+    int countBelow(DataFile file) {
+      return Search.findNext(index, slice.size(), i -> slice.get(i).compareTo(file) >= 0) - index;
     }
 
     FileList sliceFiles(int count) {
@@ -134,6 +143,18 @@ final class FileMerger {
       }
       head = slice.get(index);
       return true;
+    }
+
+    /**
+     * Moves to the first file that is not below {@code file}, or returns false if there is none.
+     */
+    boolean skipFilesBelow(DataFile file) {
+      while (slice.get(slice.size() - 1).compareTo(file) < 0) {
+        if (!skipFiles(countRemaining())) {
+          return false;
+        }
+      }
+      return skipFiles(countBelow(file));
     }
 
     @Override

@@ -1,8 +1,9 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;
@@ -11,46 +12,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the files of a source that a predicate may match. Every strategy ends in {@link
- * BoundPredicate#mayMatch}, and a removal has no statistics that its addition lacks, so an addition
- * is never selected without its removal.
+ * Selects the added files of a source that a predicate may match. Every strategy ends in {@link
+ * BoundPredicate#mayMatch}. Removed files are selected by key range alone, so an addition is never
+ * selected without its removal.
  */
 final class FileSelector {
   private static final int MAX_UNINDEXED_FILE_COUNT = 256;
   private static final CompletableFuture<List<FileMerger.Input>> NO_INPUTS =
       CompletableFuture.completedFuture(List.of());
 
-  /** The file indexes in {@code [from, to)}. */
-  private record Span(int from, int to) {}
-
-  /** The spans to select from, in each side of {@code files}. */
-  private record Sides(FilePart files, List<Span> added, List<Span> removed) {
-    static Sides coverPart(FilePart files) {
-      return new Sides(files, coverFiles(files.added()), coverFiles(files.removed()));
-    }
-
-    int countFiles() {
-      return countFiles(added) + countFiles(removed);
-    }
-
-    private static List<Span> coverFiles(SortedFiles files) {
-      return files.getFileCount() == 0 ? List.of() : List.of(new Span(0, files.getFileCount()));
-    }
-
-    private static int countFiles(List<Span> spans) {
-      int fileCount = 0;
-      for (Span span : spans) {
-        fileCount += span.to() - span.from();
-      }
-      return fileCount;
-    }
-  }
+  /** The spans to select from, in each side of {@code files}, the content of {@code source}. */
+  private record Sides(Source source, FilePart files, List<Span> added, List<Span> removed) {}
 
   private final BoundPredicate predicate;
+  private final StatisticsSelection statistics;
   private final PartStore store;
   private final LoadPriority priority;
   private final ScanExecutor executor;
@@ -60,6 +38,7 @@ final class FileSelector {
   /** {@code mayIndexBounds} is false when bounds indexes would be evicted before their next use. */
   FileSelector(
       BoundPredicate predicate,
+      StatisticsSelection statistics,
       List<Integer> partitionFieldIds,
       boolean mayIndexBounds,
       PartStore store,
@@ -71,90 +50,109 @@ final class FileSelector {
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
     fieldIds.removeAll(partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
+    this.statistics = readsStatistics ? statistics.withFields(fieldIds) : statistics;
     this.predicate = readsStatistics ? moveStatisticsFirst(predicate, fieldIds) : predicate;
     boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
   }
 
-  /** Returns whether {@link #selectFiles} would read {@code part} from storage. */
-  boolean needsDownload(StoredPart part) {
-    if (part.isResident(store)) {
-      return false;
-    }
-    BoundsQuery.Candidates candidates = searchCachedIndex(part);
-    return candidates == null || candidates.countFiles() > 0;
+  /** Returns the statistics that the selected files have, which include those of the predicate. */
+  StatisticsSelection getStatistics() {
+    return statistics;
   }
 
-  /** Returns the added and the removed files of {@code source} in {@code ranges} that may match. */
+  /** Returns whether {@link #selectFiles} would read {@code part} from storage. */
+  boolean needsDownload(StoredPart part) {
+    return !part.isResident(statistics, store) && !isExcluded(part, searchCachedIndex(part));
+  }
+
+  /** Returns the selected additions and removals of {@code source} in {@code ranges}. */
   CompletableFuture<List<FileMerger.Input>> selectFiles(Source source, List<KeyRange> ranges) {
     if (!(source instanceof StoredPart part)) {
       return source
-          .loadFiles(store, priority)
-          .thenCompose(files -> filterSpans(findSides(files, ranges)));
+          .loadFiles(statistics, store, priority)
+          .thenCompose(files -> filterSides(findSides(source, files, ranges), null));
     }
     boolean isWhole = ranges.size() == 1 && ranges.get(0).containsRange(part.getRange());
-    BoundsQuery.Candidates candidates =
-        isWhole || !part.isResident(store) ? searchCachedIndex(part) : null;
-    if (candidates != null && candidates.countFiles() == 0) {
+    int[] candidates =
+        isWhole || !part.isResident(statistics, store) ? searchCachedIndex(part) : null;
+    if (isExcluded(part, candidates)) {
       return NO_INPUTS;
     }
-    return part.loadFiles(store, priority)
+    return part.loadFiles(statistics, store, priority)
         .thenCompose(
             files -> {
-              Sides sides = isWhole ? Sides.coverPart(files) : findSides(files, ranges);
+              Sides sides =
+                  isWhole
+                      ? new Sides(
+                          part, files, coverFiles(files.added()), coverFiles(files.removed()))
+                      : findSides(part, files, ranges);
               return candidates == null
                   ? chooseFilter(part, sides)
-                  : filterCandidates(sides, candidates);
+                  : filterSides(sides, candidates);
             });
   }
 
-  private BoundsQuery.@Nullable Candidates searchCachedIndex(StoredPart part) {
+  private static boolean isExcluded(StoredPart part, int @Nullable [] candidates) {
+    return candidates != null && candidates.length == 0 && part.getRemovedByteCount() == 0;
+  }
+
+  private int @Nullable [] searchCachedIndex(StoredPart part) {
     return boundsQuery == null ? null : boundsQuery.searchCachedIndex(part, store);
   }
 
   private CompletableFuture<List<FileMerger.Input>> chooseFilter(StoredPart part, Sides sides) {
-    int fileCount = sides.countFiles();
+    int fileCount = Span.countFiles(sides.added());
+    SortedFiles added = sides.files().added();
     // Building an index costs a few evaluations per file, which a narrow scan would not recover.
-    if (boundsQuery != null && fileCount > 0 && fileCount >= sides.files().countFiles() / 8) {
+    if (boundsQuery != null && fileCount > 0 && fileCount >= added.getFileCount() / 8) {
       return boundsQuery
-          .searchFiles(part, sides.files(), store)
-          .thenCompose(candidates -> filterCandidates(sides, candidates));
+          .searchFiles(part, added, store)
+          .thenCompose(candidates -> filterSides(sides, candidates));
     }
-    BoundsQuery.Candidates candidates =
-        fileCount > MAX_UNINDEXED_FILE_COUNT ? searchCachedIndex(part) : null;
-    return candidates == null ? filterSpans(sides) : filterCandidates(sides, candidates);
+    return filterSides(
+        sides, fileCount > MAX_UNINDEXED_FILE_COUNT ? searchCachedIndex(part) : null);
   }
 
-  private CompletableFuture<List<FileMerger.Input>> filterSpans(Sides sides) {
+  /**
+   * {@code candidates} are the ascending indexes of the additions that may match, or null for all.
+   */
+  private CompletableFuture<List<FileMerger.Input>> filterSides(
+      Sides sides, int @Nullable [] candidates) {
     if (sides.added().isEmpty() && sides.removed().isEmpty()) {
       return NO_INPUTS;
     }
-    return createInputs(
-        sides.countFiles() > (readsStatistics ? 1 : 4) * Work.MAX_INLINE_FILE_COUNT,
-        () -> filterSpans(sides.files().added(), sides.added()),
-        () -> filterSpans(sides.files().removed(), sides.removed()));
-  }
-
-  private CompletableFuture<List<FileMerger.Input>> filterCandidates(
-      Sides sides, BoundsQuery.Candidates candidates) {
-    return createInputs(
-        candidates.countFiles() > Work.MAX_INLINE_FILE_COUNT,
-        () -> filterCandidates(sides.files().added(), sides.added(), candidates.added()),
-        () -> filterCandidates(sides.files().removed(), sides.removed(), candidates.removed()));
-  }
-
-  private CompletableFuture<List<FileMerger.Input>> createInputs(
-      boolean isLong, Supplier<List<FileList>> added, Supplier<List<FileList>> removed) {
+    SortedFiles added = sides.files().added();
+    int fileCount = candidates == null ? Span.countFiles(sides.added()) : candidates.length;
     return Work.computeValue(
         executor,
-        isLong,
+        fileCount > (readsStatistics ? 1 : 4) * Work.MAX_INLINE_FILE_COUNT,
         () ->
-            List.of(
-                new FileMerger.Input(added.get(), false),
-                new FileMerger.Input(removed.get(), true)));
+            createInputs(
+                sides,
+                candidates == null
+                    ? filterSpans(added, sides.added())
+                    : filterCandidates(added, sides.added(), candidates)));
   }
 
-  private static Sides findSides(FilePart files, List<KeyRange> ranges) {
-    return new Sides(files, findSpans(files.added(), ranges), findSpans(files.removed(), ranges));
+  private List<FileMerger.Input> createInputs(Sides sides, List<Span> matches) {
+    FileMerger.Input added = sides.files().added().createInput(matches, false);
+    if (sides.source().getLayout() == PartLayout.ROWS) {
+      added =
+          new FileMerger.Input(
+              Lists.transform(added.slices(), statistics::projectFiles), false, added.fileCount());
+    }
+    return sides.removed().isEmpty()
+        ? List.of(added)
+        : List.of(added, sides.files().removed().createInput(sides.removed(), true));
+  }
+
+  private static Sides findSides(Source source, FilePart files, List<KeyRange> ranges) {
+    return new Sides(
+        source, files, findSpans(files.added(), ranges), findSpans(files.removed(), ranges));
+  }
+
+  private static List<Span> coverFiles(SortedFiles files) {
+    return files.getFileCount() == 0 ? List.of() : List.of(new Span(0, files.getFileCount()));
   }
 
   /** Key ranges have already applied most partition conditions, so those rarely reject a file. */
@@ -197,26 +195,22 @@ final class FileSelector {
   }
 
   /** Evaluates the predicate for each file, or once per partition if it reads no statistics. */
-  private List<FileList> filterSpans(SortedFiles files, List<Span> spans) {
-    if (spans.isEmpty()) {
-      return List.of();
+  private List<Span> filterSpans(SortedFiles files, List<Span> spans) {
+    if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
+      return spans;
     }
-    SliceCollector slices = new SliceCollector(files);
+    List<Span> matches = new ArrayList<>();
     for (Span span : spans) {
-      if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
-        slices.addFiles(span.from(), span.to());
-        continue;
-      }
       for (int from = span.from(); from < span.to(); ) {
         executor.checkCancellation();
         int to = readsStatistics ? from + 1 : findPartitionEnd(files, from, span.to());
-        if (predicate.mayMatch(files.getFile(from))) {
-          slices.addFiles(from, to);
+        if (predicate.mayMatch(files.describeFile(from))) {
+          appendSpan(matches, from, to);
         }
         from = to;
       }
     }
-    return slices.finishSlices();
+    return matches;
   }
 
   private static int findPartitionEnd(SortedFiles files, int from, int limit) {
@@ -227,46 +221,28 @@ final class FileSelector {
   }
 
   /** Evaluates the predicate for each of the ascending {@code candidates} in {@code spans}. */
-  private List<FileList> filterCandidates(SortedFiles files, List<Span> spans, int[] candidates) {
-    if (candidates.length == 0) {
-      return List.of();
-    }
-    SliceCollector slices = new SliceCollector(files);
+  private List<Span> filterCandidates(SortedFiles files, List<Span> spans, int[] candidates) {
+    List<Span> matches = new ArrayList<>();
     int next = 0;
     for (Span span : spans) {
       for (; next < candidates.length && candidates[next] < span.to(); next++) {
         executor.checkCancellation();
         int index = candidates[next];
-        if (index >= span.from() && predicate.mayMatch(files.getFile(index))) {
-          slices.addFiles(index, index + 1);
+        if (index >= span.from() && predicate.mayMatch(files.describeFile(index))) {
+          appendSpan(matches, index, index + 1);
         }
       }
     }
-    return slices.finishSlices();
+    return matches;
   }
 
-  /** Joins adjacent index ranges into slices. */
-  private static final class SliceCollector {
-    private final SortedFiles files;
-    private final List<FileList> slices = new ArrayList<>();
-    private int pendingFrom;
-    private int pendingTo;
-
-    SliceCollector(SortedFiles files) {
-      this.files = files;
-    }
-
-    void addFiles(int from, int to) {
-      if (from != pendingTo) {
-        files.collectSlices(pendingFrom, pendingTo, slices);
-        pendingFrom = from;
-      }
-      pendingTo = to;
-    }
-
-    List<FileList> finishSlices() {
-      files.collectSlices(pendingFrom, pendingTo, slices);
-      return slices;
+  /** Appends {@code [from, to)}, or extends the last span if that is adjacent. */
+  private static void appendSpan(List<Span> spans, int from, int to) {
+    int lastIndex = spans.size() - 1;
+    if (lastIndex >= 0 && spans.get(lastIndex).to() == from) {
+      spans.set(lastIndex, new Span(spans.get(lastIndex).from(), to));
+    } else {
+      spans.add(new Span(from, to));
     }
   }
 }

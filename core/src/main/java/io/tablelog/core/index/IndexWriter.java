@@ -2,6 +2,7 @@ package io.tablelog.core.index;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
@@ -19,13 +20,16 @@ final class IndexWriter {
 
   private final Sources sources;
   private final long version;
+  private final PartLayout layout;
   private final PartWriter writer;
   private final PartStore store;
   private final List<PartReference> parts = new ArrayList<>();
   private byte[] rewritePosition = KeyRange.ALL.start();
 
   /** {@code store} reads {@code sources}. Only a full rewrite may use a writer of another store. */
-  IndexWriter(Sources sources, PartStore store, long version, PartWriter writer) {
+  IndexWriter(
+      Sources sources, PartStore store, long version, PartLayout layout, PartWriter writer) {
+    this.layout = layout;
     this.sources = sources;
     this.version = version;
     this.writer = writer;
@@ -51,7 +55,7 @@ final class IndexWriter {
   }
 
   private CompletableFuture<Void> runJobs(List<MergeJob> jobs, int concurrency) {
-    return Futures.mapConcurrently(jobs, concurrency, job -> job.writeOutput(writer))
+    return Futures.mapConcurrently(jobs, concurrency, job -> job.writeOutput(layout, writer))
         .thenAccept(outputs -> outputs.forEach(parts::addAll));
   }
 
@@ -61,6 +65,7 @@ final class IndexWriter {
             sources,
             store,
             BoundPredicate.ALWAYS_TRUE,
+            StatisticsSelection.ALL,
             rewritePosition,
             pageByteCount,
             store.getScheduler().getBackgroundExecutor()::execute)
@@ -72,9 +77,8 @@ final class IndexWriter {
     rewritePosition = page.resumeToken().toByteArray();
     FileMerger.Input files =
         new FileMerger.Input(page.files().isEmpty() ? List.of() : List.of(page.files()), false);
-    List<FilePart> run =
-        PartBuilder.mergeInputs(List.of(files), store.getCache().getPartByteCount());
-    return PartCodec.writeParts(run, MergeJob.chooseTier(run, tier, store), writer)
+    List<FilePart> run = PartBuilder.mergeInputs(List.of(files), layout, store);
+    return PartCodec.writeParts(run, MergeJob.chooseTier(run, tier, store), layout, writer)
         .thenApply(
             written -> {
               parts.addAll(written);

@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
@@ -23,26 +24,29 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
     return sizeTier < MergePlanner.FIRST_LARGE_TIER ? sizeTier : Math.max(sizeTier, minimumTier);
   }
 
-  CompletableFuture<List<PartReference>> writeOutput(PartWriter writer) {
+  CompletableFuture<List<PartReference>> writeOutput(PartLayout layout, PartWriter writer) {
     PartStore store = writer.getStore();
     return Futures.collectResults(
-            inputs.stream().map(input -> input.loadFiles(store, LoadPriority.BULK)).toList())
+            inputs.stream()
+                .map(input -> input.loadFiles(StatisticsSelection.ALL, store, LoadPriority.BULK))
+                .toList())
         .thenCompose(
             parts ->
                 Work.computeValue(
                     store.getScheduler().getBackgroundExecutor(),
                     true,
-                    () -> mergeParts(parts, store)))
+                    () -> mergeParts(parts, layout, store)))
         .thenCompose(
             run ->
-                PartCodec.writeParts(run, keepsTier ? tier : chooseTier(run, tier, store), writer));
+                PartCodec.writeParts(
+                    run, keepsTier ? tier : chooseTier(run, tier, store), layout, writer));
   }
 
-  private List<FilePart> mergeParts(List<FilePart> parts, PartStore store) {
+  private List<FilePart> mergeParts(List<FilePart> parts, PartLayout layout, PartStore store) {
     List<FileMerger.Input> slices = new ArrayList<>();
     for (FilePart part : parts) {
       ranges.forEach(range -> slices.addAll(part.sliceRange(range)));
     }
-    return PartBuilder.mergeInputs(slices, store.getCache().getPartByteCount());
+    return PartBuilder.mergeInputs(slices, layout, store);
   }
 }

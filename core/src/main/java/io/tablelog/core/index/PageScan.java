@@ -1,10 +1,9 @@
 package io.tablelog.core.index;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
@@ -21,7 +20,7 @@ final class PageScan {
   private static final int FIRST_WINDOW_PART_COUNT = 2;
   private static final int MAX_WINDOW_PART_COUNT = 512;
   private static final int MAX_INLINE_PART_COUNT = 64;
-  private static final int MAX_INLINE_MERGE_BYTE_COUNT = 1 << 20;
+  private static final int MAX_INLINE_MERGE_FILE_COUNT = 2 * Work.MAX_INLINE_FILE_COUNT;
 
   private final Sources sources;
   private final PartStore store;
@@ -46,6 +45,7 @@ final class PageScan {
       Sources sources,
       PartStore store,
       BoundPredicate predicate,
+      StatisticsSelection statistics,
       byte[] start,
       int maxByteCount,
       ScanExecutor executor) {
@@ -63,12 +63,20 @@ final class PageScan {
     pendingParts = sources.findOverlapping(ranges);
     priority =
         pendingParts.size() > MAX_INLINE_PART_COUNT ? LoadPriority.BULK : LoadPriority.INTERACTIVE;
-    boolean mayIndexBounds =
-        Source.sumByteCounts(pendingParts) / PartBounds.PART_SIZE_RATIO
-            < store.getCache().getMaxSummaryByteCount();
+    long boundsByteCount = 0;
+    for (StoredPart part : pendingParts) {
+      boundsByteCount += BoundsIndex.estimateByteCount(part);
+    }
+    boolean mayIndexBounds = boundsByteCount < store.getCache().getMaxSummaryByteCount();
     selector =
         new FileSelector(
-            predicate, sources.partitionFieldIds(), mayIndexBounds, store, priority, executor);
+            predicate,
+            statistics,
+            sources.partitionFieldIds(),
+            mayIndexBounds,
+            store,
+            priority,
+            executor);
   }
 
   CompletableFuture<FilePage> readPage() {
@@ -125,7 +133,8 @@ final class PageScan {
           && (optionalCount++ >= windowPartCount || downloadBudget <= 0)) {
         break;
       }
-      downloadBudget -= selector.needsDownload(part) ? part.getByteCount() : 0;
+      downloadBudget -=
+          selector.needsDownload(part) ? part.estimateByteCount(selector.getStatistics()) : 0;
     }
     return count;
   }
@@ -135,9 +144,9 @@ final class PageScan {
     long budget = Sources.computeWorkingByteCount(store) / 2;
     for (int index = 0; index < pendingParts.size() && budget > 0; index++) {
       StoredPart part = pendingParts.get(index);
-      budget -= part.getByteCount();
+      budget -= part.estimateByteCount(selector.getStatistics());
       if (selector.needsDownload(part)) {
-        var unused = part.loadFiles(store, priority);
+        var unused = part.loadFiles(selector.getStatistics(), store, priority);
       }
     }
   }
@@ -145,15 +154,15 @@ final class PageScan {
   private CompletableFuture<Boolean> mergeSelections(List<List<FileMerger.Input>> selections) {
     List<FileMerger.Input> inputs = new ArrayList<>();
     selections.forEach(inputs::addAll);
-    long inputByteCount = 0;
+    long addedFileCount = 0;
     for (FileMerger.Input input : inputs) {
-      inputByteCount += input.getEncodedByteCount();
+      addedFileCount += input.isRemoval() ? 0 : input.fileCount();
     }
     return Work.computeValue(
         executor,
-        inputByteCount > MAX_INLINE_MERGE_BYTE_COUNT,
+        addedFileCount > MAX_INLINE_MERGE_FILE_COUNT,
         () -> {
-          boolean hasCapacity = FileMerger.mergeInputs(inputs, this::addFiles);
+          boolean hasCapacity = RemovalFilter.mergeLiveFiles(inputs, this::addFiles);
           // Slices would keep the blocks of evicted parts reachable until the page is complete.
           windowFiles.add(concatFiles(slices));
           slices.clear();
@@ -161,17 +170,7 @@ final class PageScan {
         });
   }
 
-  private boolean addFiles(FileList files, boolean isRemoval) {
-    if (isRemoval) {
-      // The predicate can exclude an addition by the statistics that its removal omits.
-      files.forEach(
-          file ->
-              checkState(
-                  file.omitsStatistics(),
-                  "The index removes a file that it does not add: %s",
-                  file));
-      return true;
-    }
+  private boolean addFiles(FileList files) {
     int count = Math.max(files.countFilesWithin(maxByteCount - byteCount), byteCount == 0 ? 1 : 0);
     FileList accepted = count == files.size() ? files : files.subList(0, count);
     slices.add(accepted);

@@ -2,13 +2,11 @@ package io.tablelog.core.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -35,7 +33,6 @@ final class PartCodec {
 
   static final PartStore.Variant<FilePart> FILES = new PartStore.Variant<>("files", FilePart.class);
 
-  private static final int COMPRESSION_LEVEL = 1;
   private static final int WRITE_CONCURRENCY = 16;
 
   private PartCodec() {}
@@ -51,7 +48,7 @@ final class PartCodec {
   static CompletableFuture<FilePart> loadPart(
       PartReference reference, PartStore store, LoadPriority priority) {
     if (!reference.hasEdit()) {
-      return store.loadPart(reference, FILES, priority, PartCodec::decodePart);
+      return store.loadPart(reference, FILES, priority, bytes -> decodeBody(bytes, MAX_BYTE_COUNT));
     }
     return store.deriveValue(
         reference,
@@ -66,18 +63,24 @@ final class PartCodec {
 
   /** Encodes {@code parts} on the background executor, then stores and caches them. */
   static CompletableFuture<List<PartReference>> writeParts(
-      List<FilePart> parts, int tier, PartWriter writer) {
+      List<FilePart> parts, int tier, PartLayout layout, PartWriter writer) {
     return writeParts(
-        parts, tier, writer, writer.getStore().getScheduler().getBackgroundExecutor());
+        parts, tier, layout, writer, writer.getStore().getScheduler().getBackgroundExecutor());
   }
 
   /** Like the other form, but encodes on {@code executor}. */
   static CompletableFuture<List<PartReference>> writeParts(
-      List<FilePart> parts, int tier, PartWriter writer, Executor executor) {
+      List<FilePart> parts, int tier, PartLayout layout, PartWriter writer, Executor executor) {
     return Futures.mapConcurrently(
         parts,
         WRITE_CONCURRENCY,
-        part -> Work.runOnExecutor(executor, () -> writePart(part, tier, writer)));
+        part ->
+            Work.runOnExecutor(
+                executor,
+                () ->
+                    layout == PartLayout.COLUMNS
+                        ? ColumnarPartCodec.writePart(part, tier, writer)
+                        : writePart(part, tier, writer)));
   }
 
   /** Describes a non-empty part. */
@@ -106,7 +109,7 @@ final class PartCodec {
       FilePart part, int tier, PartWriter writer) {
     FilePartSummary summary = summarizePart(part, tier);
     return writer
-        .writePart(encodePart(part))
+        .writePart(encodeBody(part))
         .thenApply(
             reference -> {
               writer.getStore().putCached(reference, FILES, part);
@@ -114,71 +117,45 @@ final class PartCodec {
             });
   }
 
-  private static byte[] encodePart(FilePart part) {
-    try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
-      return FilePartBody.newBuilder()
-          .addAllAdded(compressBlocks(part.added(), compressor))
-          .addAllRemoved(compressBlocks(part.removed(), compressor))
-          .build()
-          .toByteArray();
-    }
+  static byte[] encodeBody(FilePart part) {
+    return FilePartBody.newBuilder()
+        .addAllAdded(compressFiles(part.added()))
+        .addAllRemoved(compressFiles(part.removed()))
+        .addAllColumns(part.columnSections())
+        .build()
+        .toByteArray();
   }
 
-  private static List<FileBlock> compressBlocks(SortedFiles files, ZstdCompressCtx compressor) {
-    List<FileBlock> blocks = new ArrayList<>();
-    for (FileList block : files.getBlocks()) {
-      byte[] bytes = block.toBytes().toByteArray();
-      byte[] frame = new byte[(int) Zstd.compressBound(bytes.length)];
-      int frameLength = compressor.compress(frame, bytes);
-      blocks.add(
-          FileBlock.newBuilder()
-              .setByteCount(bytes.length)
-              .setZstdFrame(UnsafeByteOperations.unsafeWrap(frame, 0, frameLength))
-              .build());
-    }
-    return blocks;
+  /** Decodes a body whose file lists take at most {@code maxByteCount} bytes. */
+  static FilePart decodeBody(byte[] bytes, int maxByteCount) {
+    FilePartBody body = parseMessage(FilePartBody.parser(), bytes);
+    checkArgument(body.getAddedCount() + body.getRemovedCount() > 0, "Part has no files");
+    SortedFiles added = decompressFiles(body.getAddedList(), maxByteCount);
+    SortedFiles removed =
+        decompressFiles(body.getRemovedList(), maxByteCount - added.getEncodedByteCount());
+    return new FilePart(added, removed, body.getColumnsList());
   }
 
-  private static FilePart decodePart(byte[] bytes) {
-    try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
-      CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-      input.enableAliasing(true);
-      FilePartBody body = FilePartBody.parseFrom(input);
-      long byteCount = countBytes(body.getAddedList()) + countBytes(body.getRemovedList());
-      checkArgument(
-          byteCount > 0 && byteCount <= MAX_BYTE_COUNT,
-          "Part has %s uncompressed bytes, expected 1 to %s",
-          byteCount,
-          MAX_BYTE_COUNT);
-      return new FilePart(
-          decompressBlocks(body.getAddedList(), decompressor),
-          decompressBlocks(body.getRemovedList(), decompressor));
-    } catch (IOException | ZstdException failure) {
+  /** Returns a message whose byte fields are views of {@code bytes}. */
+  static <T> T parseMessage(Parser<T> parser, byte[] bytes) {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return parser.parseFrom(input);
+    } catch (IOException failure) {
       throw new IllegalArgumentException("Part body is malformed", failure);
     }
   }
 
-  private static long countBytes(List<FileBlock> blocks) {
-    long byteCount = 0;
-    for (FileBlock block : blocks) {
-      byteCount += Integer.toUnsignedLong(block.getByteCount());
-    }
-    return byteCount;
+  private static List<FileBlock> compressFiles(SortedFiles files) {
+    return BlockCodec.compressBlocks(
+        Lists.transform(files.getBlocks(), block -> block.toBytes().toByteArray()));
   }
 
-  private static SortedFiles decompressBlocks(
-      List<FileBlock> blocks, ZstdDecompressCtx decompressor) {
-    List<FileList> lists = new ArrayList<>();
-    for (FileBlock block : blocks) {
-      byte[] bytes = new byte[block.getByteCount()];
-      int length = decompressor.decompress(bytes, block.getZstdFrame().toByteArray());
-      checkArgument(
-          length > 0 && length == bytes.length,
-          "Block has %s bytes, and declares %s",
-          length,
-          bytes.length);
-      lists.add(FileList.wrapTrusted(bytes));
-    }
-    return new SortedFiles(lists);
+  private static SortedFiles decompressFiles(List<FileBlock> blocks, int maxByteCount) {
+    return new SortedFiles(
+        BlockCodec.decompressBlocks(blocks, maxByteCount).stream()
+            .map(FileList::wrapTrusted)
+            .toList());
   }
 }

@@ -78,7 +78,7 @@ final class RemovalDensity {
       int end = Search.findNext(first, windows.size(), i -> !windows.get(i).overlapsRange(range));
       for (int window = first; window < end; window++) {
         removedByteCounts[window] += (double) part.getRemovedByteCount() / (end - first);
-        byteCounts[window] += (double) part.getByteCount() / (end - first);
+        byteCounts[window] += (double) part.getBodyByteCount() / (end - first);
       }
     }
     for (int window = 0; window < windows.size(); window++) {

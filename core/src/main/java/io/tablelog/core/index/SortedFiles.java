@@ -1,7 +1,10 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Lists;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsColumn;
+import io.tablelog.core.file.StatisticsColumns;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +21,7 @@ final class SortedFiles {
   private final int[] startIndexes;
   private final int byteCount;
   private final KeySamples keySamples;
+  private final StatisticsColumns statistics;
 
   /** Wraps non-empty {@code blocks}, whose concatenation is sorted. */
   SortedFiles(List<FileList> blocks) {
@@ -29,7 +33,21 @@ final class SortedFiles {
       total = Math.addExact(total, blocks.get(block).getEncodedByteCount());
     }
     byteCount = total;
+    statistics = StatisticsColumns.NONE;
     keySamples = new KeySamples(getFileCount(), this::getFile);
+  }
+
+  private SortedFiles(SortedFiles files, StatisticsColumns statistics) {
+    this.blocks = files.blocks;
+    this.startIndexes = files.startIndexes;
+    this.byteCount = files.byteCount;
+    this.keySamples = files.keySamples;
+    this.statistics = statistics;
+  }
+
+  /** Returns a view in which {@link #describeFile} and {@link #createInput} add {@code columns}. */
+  SortedFiles withStatistics(StatisticsColumns columns) {
+    return new SortedFiles(this, columns);
   }
 
   List<FileList> getBlocks() {
@@ -47,6 +65,7 @@ final class SortedFiles {
   long getMemoryByteCount() {
     return byteCount
         + keySamples.getMemoryByteCount()
+        + statistics.columns().stream().mapToLong(StatisticsColumn::getMemoryByteCount).sum()
         + (long) Integer.BYTES * getFileCount()
         + (long) BLOCK_OVERHEAD_BYTE_COUNT * blocks.size();
   }
@@ -60,6 +79,13 @@ final class SortedFiles {
     return blocks.get(block).get(index - startIndexes[block]);
   }
 
+  /** Like {@link #getFile}, but adds the statistics that are stored by column. */
+  DataFile describeFile(int index) {
+    return statistics.columns().isEmpty()
+        ? getFile(index)
+        : describeFiles(new Span(index, index + 1)).get(0);
+  }
+
   /** Returns the index of the first file that is not below {@code key}. */
   int findIndex(byte[] key) {
     return keySamples.findIndex(key, this);
@@ -67,19 +93,19 @@ final class SortedFiles {
 
   /** Appends views of the files in {@code [from, to)} to {@code slices}. */
   void collectSlices(int from, int to, List<FileList> slices) {
-    for (int index = from; index < to; ) {
-      int block = findBlock(index);
-      int end = Math.min(to, startIndexes[block + 1]);
-      slices.add(blocks.get(block).subList(index - startIndexes[block], end - startIndexes[block]));
-      index = end;
-    }
+    splitByBlock(List.of(new Span(from, to))).forEach(span -> slices.add(sliceBlock(span)));
   }
 
-  /** Returns views of the files in {@code range}. */
-  List<FileList> sliceRange(KeyRange range) {
-    List<FileList> slices = new ArrayList<>();
-    collectSlices(findIndex(range.start()), findIndex(range.end()), slices);
-    return slices;
+  Span findSpan(KeyRange range) {
+    return new Span(findIndex(range.start()), findIndex(range.end()));
+  }
+
+  /** Returns the files in {@code spans}. A slice gets its statistics when the merge reaches it. */
+  FileMerger.Input createInput(List<Span> spans, boolean isRemoval) {
+    return new FileMerger.Input(
+        Lists.transform(splitByBlock(spans), this::describeFiles),
+        isRemoval,
+        Span.countFiles(spans));
   }
 
   /** Returns these files followed by {@code later}, none of which is lower. */
@@ -87,6 +113,29 @@ final class SortedFiles {
     List<FileList> all = new ArrayList<>(blocks);
     all.addAll(later.blocks);
     return new SortedFiles(all);
+  }
+
+  private List<Span> splitByBlock(List<Span> spans) {
+    List<Span> blockSpans = new ArrayList<>(spans.size());
+    for (Span span : spans) {
+      for (int from = span.from(); from < span.to(); ) {
+        int to = Math.min(span.to(), startIndexes[findBlock(from) + 1]);
+        blockSpans.add(new Span(from, to));
+        from = to;
+      }
+    }
+    return blockSpans;
+  }
+
+  private FileList describeFiles(Span blockSpan) {
+    return statistics.describeFiles(sliceBlock(blockSpan), blockSpan.from());
+  }
+
+  private FileList sliceBlock(Span blockSpan) {
+    int block = findBlock(blockSpan.from());
+    return blocks
+        .get(block)
+        .subList(blockSpan.from() - startIndexes[block], blockSpan.to() - startIndexes[block]);
   }
 
   private int findBlock(int index) {

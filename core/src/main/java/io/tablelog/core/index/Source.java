@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.List;
@@ -15,7 +16,13 @@ sealed interface Source permits StoredPart, TailSegment {
     return byteCount;
   }
 
-  CompletableFuture<FilePart> loadFiles(PartStore store, LoadPriority priority);
+  /**
+   * Returns the files. In {@link PartLayout#ROWS}, they keep the statistics that are not selected.
+   */
+  CompletableFuture<FilePart> loadFiles(
+      StatisticsSelection statistics, PartStore store, LoadPriority priority);
+
+  PartLayout getLayout();
 
   /** Returns the uncompressed size, or an upper bound of it. */
   long getByteCount();

@@ -12,7 +12,7 @@ import java.util.List;
 record Sources(PartSet checkpointParts, Tail tail, List<Integer> partitionFieldIds) {
   static final Sources EMPTY = new Sources(PartSet.EMPTY, Tail.EMPTY, List.of());
 
-  private static final int MIN_WORKING_PART_COUNT = 8;
+  static final int MIN_WORKING_PART_COUNT = 8;
   private static final int MAX_WORKING_PART_COUNT = 64;
 
   /** Returns the uncompressed size of the parts that one scan or one merge may hold at a time. */

@@ -48,7 +48,8 @@ public final class StagedFiles {
           List<FilePart> parts =
               PartBuilder.mergeInputs(List.of(sorted), store.getCache().getPartByteCount());
           CompletableFuture<List<PartReference>> written =
-              PartCodec.writeParts(parts, 0, writer, store.getScheduler().getUrgentExecutor());
+              PartCodec.writeParts(
+                  parts, 0, PartLayout.ROWS, writer, store.getScheduler().getUrgentExecutor());
           FileSet.Builder totals = FileSets.computeTotals(sorted.slices());
           return written.thenApply(
               references -> new StagedFiles(totals.addAllParts(references).build(), parts));

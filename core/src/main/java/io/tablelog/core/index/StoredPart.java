@@ -1,7 +1,10 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.ColumnSection;
 import io.tablelog.core.format.FilePartSummary;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.CacheEntry;
@@ -9,6 +12,7 @@ import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,7 @@ final class StoredPart implements Source {
       (left, right) -> Arrays.compareUnsigned(left.range.start(), right.range.start());
 
   private record CachedBounds(
-      PartStore.Variant<PartBounds> variant, CacheEntry<PartBounds> entry) {}
+      PartStore.Variant<BoundsIndex> variant, CacheEntry<BoundsIndex> entry) {}
 
   private final PartReference reference;
   private final boolean isNegated;
@@ -78,19 +82,58 @@ final class StoredPart implements Source {
     return predicate.mayMatch(summary);
   }
 
-  boolean isResident(PartStore store) {
-    return findStoredFiles(store) != null;
+  @Override
+  public PartLayout getLayout() {
+    return reference.getFiles().hasBody() ? PartLayout.COLUMNS : PartLayout.ROWS;
   }
 
-  /** Returns the cached bounds indexes of the stored sides, or null. */
-  @Nullable PartBounds findBounds(PartStore.Variant<PartBounds> variant, PartStore store) {
+  /** Returns the uncompressed size without the statistics that are stored by column. */
+  long getBodyByteCount() {
+    return getLayout() == PartLayout.COLUMNS
+        ? reference.getFiles().getBodyFileByteCount()
+        : byteCount;
+  }
+
+  /** Estimates the uncompressed size of what {@link #loadFiles} reads for {@code statistics}. */
+  long estimateByteCount(StatisticsSelection statistics) {
+    // A column takes about half as much as the body.
+    return statistics.includesAll()
+        ? byteCount
+        : Math.min(byteCount, getBodyByteCount() * (2 + statistics.fieldIds().size()) / 2);
+  }
+
+  /** Returns whether {@link #loadFiles} needs no download for {@code statistics}. */
+  boolean isResident(StatisticsSelection statistics, PartStore store) {
+    if (statistics.includesAll() && getLayout() == PartLayout.COLUMNS) {
+      return ColumnarPartCodec.isCompleteCached(reference, store);
+    }
+    FilePart body = findStoredFiles(store);
+    return body != null
+        && Iterables.all(
+            body.findColumnSections(statistics.fieldIds()),
+            column -> ColumnarPartCodec.isColumnCached(reference, column, store));
+  }
+
+  /** Returns the field ids of the statistics columns that are cached. */
+  List<Integer> listResidentFieldIds(PartStore store) {
+    FilePart body = findStoredFiles(store);
+    return body == null
+        ? List.of()
+        : body.columnSections().stream()
+            .filter(column -> ColumnarPartCodec.isColumnCached(reference, column, store))
+            .map(ColumnSection::getFieldId)
+            .toList();
+  }
+
+  /** Returns the cached bounds index of the added files, or null. */
+  @Nullable BoundsIndex findBounds(PartStore.Variant<BoundsIndex> variant, PartStore store) {
     CachedBounds last = cachedBounds;
-    PartBounds bounds =
+    BoundsIndex bounds =
         last != null && last.variant().equals(variant) ? last.entry().findValue() : null;
     if (bounds != null) {
       return bounds;
     }
-    CacheEntry<PartBounds> entry = store.findEntry(reference, variant);
+    CacheEntry<BoundsIndex> entry = store.findEntry(reference, variant);
     if (entry == null) {
       return null;
     }
@@ -99,13 +142,29 @@ final class StoredPart implements Source {
   }
 
   @Override
-  public CompletableFuture<FilePart> loadFiles(PartStore store, LoadPriority priority) {
+  public CompletableFuture<FilePart> loadFiles(
+      StatisticsSelection statistics, PartStore store, LoadPriority priority) {
+    if (getLayout() == PartLayout.ROWS || statistics.equals(StatisticsSelection.NONE)) {
+      CompletableFuture<FilePart> files = loadBody(store, priority);
+      return isNegated ? files.thenApply(FilePart::negateFiles) : files;
+    }
+    return statistics.includesAll()
+        ? ColumnarPartCodec.loadComplete(reference, store, priority)
+        : loadBody(store, priority)
+            .thenCompose(
+                body ->
+                    ColumnarPartCodec.loadColumns(
+                        reference, body, statistics.fieldIds(), store, priority));
+  }
+
+  private CompletableFuture<FilePart> loadBody(PartStore store, LoadPriority priority) {
     FilePart cached = findStoredFiles(store);
-    CompletableFuture<FilePart> files =
-        cached != null
-            ? CompletableFuture.completedFuture(cached)
-            : PartCodec.loadPart(reference, store, priority);
-    return isNegated ? files.thenApply(FilePart::negateFiles) : files;
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return getLayout() == PartLayout.COLUMNS
+        ? ColumnarPartCodec.loadBody(reference, store, priority)
+        : PartCodec.loadPart(reference, store, priority);
   }
 
   private @Nullable FilePart findStoredFiles(PartStore store) {

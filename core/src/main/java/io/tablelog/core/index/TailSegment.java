@@ -3,6 +3,7 @@ package io.tablelog.core.index;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import java.util.ArrayList;
@@ -50,7 +51,13 @@ final class TailSegment implements Source {
   }
 
   @Override
-  public CompletableFuture<FilePart> loadFiles(PartStore store, LoadPriority priority) {
+  public PartLayout getLayout() {
+    return PartLayout.ROWS;
+  }
+
+  @Override
+  public CompletableFuture<FilePart> loadFiles(
+      StatisticsSelection statistics, PartStore store, LoadPriority priority) {
     CompletableFuture<FilePart> current = files.get();
     if (current != null) {
       return current;
@@ -62,7 +69,7 @@ final class TailSegment implements Source {
                 Work.computeUrgently(
                     store, byteCount > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
     if (!files.compareAndSet(null, created)) {
-      return loadFiles(store, priority);
+      return loadFiles(statistics, store, priority);
     }
     start.complete(null);
     return created;

@@ -2,6 +2,7 @@ package io.tablelog.core.part;
 
 import com.google.common.hash.Hashing;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.format.PartSection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectNotFoundException;
@@ -78,11 +79,12 @@ public final class PartStore {
 
   /** Reads a part from storage, bypassing the cache. */
   public CompletableFuture<byte[]> readPart(PartReference part) {
-    CompletableFuture<byte[]> response = downloadPart(part);
+    PartSection section = coverPart(part);
+    CompletableFuture<byte[]> response = downloadSection(part, section);
     return part.getByteCount() <= MAX_INLINE_CHECKSUM_BYTE_COUNT
-        ? response.thenApply(bytes -> verifyPart(part, bytes))
+        ? response.thenApply(bytes -> verifySection(part, section, bytes))
         : response.thenApplyAsync(
-            bytes -> verifyPart(part, bytes), scheduler.getBackgroundExecutor());
+            bytes -> verifySection(part, section, bytes), scheduler.getBackgroundExecutor());
   }
 
   /**
@@ -115,14 +117,25 @@ public final class PartStore {
    */
   public <T extends Cacheable> CompletableFuture<T> loadPart(
       PartReference part, Variant<T> variant, LoadPriority priority, Function<byte[], T> decoder) {
+    return loadSection(part, coverPart(part), variant, priority, decoder);
+  }
+
+  /** Like {@link #loadPart}, but reads and decodes only {@code section}. */
+  public <T extends Cacheable> CompletableFuture<T> loadSection(
+      PartReference part,
+      PartSection section,
+      Variant<T> variant,
+      LoadPriority priority,
+      Function<byte[], T> decoder) {
     PartCache.Key key = createKey(part, variant);
     Function<CompletableFuture<Void>, CompletableFuture<T>> loader =
         urgency ->
-            downloadPart(part)
+            downloadSection(part, section)
                 .thenCompose(
                     bytes ->
                         computeInBackground(
-                            () -> decodePart(part, verifyPart(part, bytes), decoder), urgency));
+                            () -> decodePart(part, verifySection(part, section, bytes), decoder),
+                            urgency));
     long byteCount = Math.max(part.getByteCount(), 0);
     LoadLimiter limiter = cache.getLimiter();
     CompletableFuture<T> value =
@@ -218,17 +231,24 @@ public final class PartStore {
     return new PartCache.Key(tableLocation, part.getKey(), checksum, variant);
   }
 
+  private static PartSection coverPart(PartReference part) {
+    return PartSection.newBuilder()
+        .setByteCount(part.getByteCount())
+        .setChecksum(part.getChecksum())
+        .build();
+  }
+
   /** A range request tells the store the size, so that it does not hedge a long transfer. */
-  private CompletableFuture<byte[]> downloadPart(PartReference part) {
-    long byteCount = part.getByteCount();
+  private CompletableFuture<byte[]> downloadSection(PartReference part, PartSection section) {
+    long byteCount = section.getByteCount();
     return byteCount > 0 && byteCount <= MAX_BYTE_COUNT
-        ? readRange(part.getKey(), 0, (int) byteCount)
+        ? readRange(part.getKey(), section.getOffset(), (int) byteCount)
         : CompletableFuture.failedFuture(
             new DamagedPartException(part.getKey(), "its reference has byteCount=" + byteCount));
   }
 
-  private static byte[] verifyPart(PartReference part, byte[] bytes) {
-    if (computeChecksum(bytes, 0, bytes.length) != part.getChecksum()) {
+  private static byte[] verifySection(PartReference part, PartSection section, byte[] bytes) {
+    if (computeChecksum(bytes, 0, bytes.length) != section.getChecksum()) {
       throw new DamagedPartException(part.getKey(), "its checksum differs from the reference's");
     }
     return bytes;

@@ -101,7 +101,7 @@ public final class TableDefinition implements Serializable {
   /** Returns this definition with {@code addedProperties} set. */
   public TableDefinition withProperties(Map<String, String> addedProperties) {
     SortedMap<String, String> merged = new TreeMap<>(properties);
-    addedProperties.forEach(TableProperties::validateProperty);
+    addedProperties.forEach((key, value) -> TableProperties.validateProperty(key, value, schema));
     merged.putAll(addedProperties);
     return new TableDefinition(schema, partitionFieldIds, lastFieldId, merged, retiredNames);
   }
@@ -185,7 +185,12 @@ public final class TableDefinition implements Serializable {
       }
     }
     TableDefinition result =
-        new TableDefinition(newSchema, partitionFieldIds, lastId[0], properties, names);
+        new TableDefinition(
+            newSchema,
+            partitionFieldIds,
+            lastId[0],
+            TableProperties.updateColumnNames(this, newSchema),
+            names);
     result.checkEvolutionFrom(this);
     return result;
   }

@@ -2,9 +2,15 @@ package io.tablelog.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.unit.Units;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The table properties that Tablelog interprets. All others belong to the user. */
@@ -15,11 +21,54 @@ public final class TableProperties {
   /** With the value "false", row changes rewrite files instead of adding deletion vectors. */
   public static final String DELETION_VECTORS = "deletion-vectors";
 
+  /** The comma-separated columns by which compaction sorts rows, unless it is given others. */
+  public static final String SORT_BY = "sort-by";
+
+  /** The comma-separated columns that get statistics wherever they are in the schema. */
+  public static final String STATISTICS_COLUMNS = "statistics.columns";
+
+  /** The number of leading columns that get statistics. */
+  public static final String STATISTICS_COLUMN_COUNT = "statistics.column-count";
+
+  private static final int DEFAULT_STATISTICS_COLUMN_COUNT = 32;
+  private static final List<String> COLUMN_LIST_KEYS = List.of(SORT_BY, STATISTICS_COLUMNS);
+  private static final Splitter NAME_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
+
   private TableProperties() {}
 
   /** Returns whether the properties let a job add vectors, which also needs format version 2. */
   public static boolean allowsDeletionVectors(TableDefinition definition) {
     return !"false".equals(definition.getProperties().get(DELETION_VECTORS));
+  }
+
+  /** Returns the columns that the property {@code key} names, in its order. */
+  public static List<Field> listColumns(TableDefinition definition, String key) {
+    return NAME_SPLITTER
+        .splitToStream(definition.getProperties().getOrDefault(key, ""))
+        .flatMap(name -> definition.getSchema().findField(name).stream())
+        .toList();
+  }
+
+  static int getStatisticsColumnCount(TableDefinition definition) {
+    return parseCount(definition.getProperties().getOrDefault(STATISTICS_COLUMN_COUNT, ""))
+        .orElse(DEFAULT_STATISTICS_COLUMN_COUNT);
+  }
+
+  /** Returns the properties with the names that their columns have in {@code schema}, if any. */
+  static Map<String, String> updateColumnNames(TableDefinition definition, Schema schema) {
+    Map<String, String> properties = new HashMap<>(definition.getProperties());
+    for (String key : COLUMN_LIST_KEYS) {
+      List<Field> columns = listColumns(definition, key);
+      List<String> names =
+          columns.stream()
+              .flatMap(field -> schema.findField(field.id()).stream())
+              .map(Field::name)
+              .toList();
+      if (!names.equals(Lists.transform(columns, Field::name))) {
+        properties.put(key, String.join(",", names));
+      }
+    }
+    return properties;
   }
 
   /**
@@ -35,15 +84,34 @@ public final class TableProperties {
   }
 
   /** Rejects a value that is being set. Stored definitions are not checked, so they always load. */
-  static void validateProperty(String key, String value) {
-    checkArgument(
-        !key.equals(DELETION_VECTORS) || value.equals("true") || value.equals("false"),
-        "Invalid table property %s: '%s' is neither true nor false",
-        key,
-        value);
+  static void validateProperty(String key, String value, Schema schema) {
     if (key.equals(RETENTION)) {
       var unused = parseRetention(value);
+    } else if (key.equals(DELETION_VECTORS)) {
+      checkArgument(
+          value.equals("true") || value.equals("false"),
+          "Invalid table property %s: '%s' is neither true nor false",
+          key,
+          value);
+    } else if (key.equals(STATISTICS_COLUMN_COUNT)) {
+      checkArgument(
+          parseCount(value).isPresent(),
+          "Invalid table property %s: '%s' is not a non-negative integer",
+          key,
+          value);
+    } else if (COLUMN_LIST_KEYS.contains(key)) {
+      for (String name : NAME_SPLITTER.split(value)) {
+        checkArgument(
+            schema.findField(name).filter(field -> !field.type().isNested()).isPresent(),
+            "Invalid table property %s: the table has no scalar column '%s'",
+            key,
+            name);
+      }
     }
+  }
+
+  private static Optional<Integer> parseCount(String value) {
+    return Optional.ofNullable(Ints.tryParse(value)).filter(count -> count >= 0);
   }
 
   private static Duration parseRetention(String value) {

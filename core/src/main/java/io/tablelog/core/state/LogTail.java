@@ -1,9 +1,11 @@
 package io.tablelog.core.state;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.PartReference;
 import io.tablelog.core.log.LogFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The batches and the size of the log objects after a checkpoint. Immutable. */
 public final class LogTail {
   static final LogTail EMPTY = new LogTail(null, new Summary(0, 0, List.of()));
-
-  /** An estimate of one file's size in a staged list. */
-  private static final int BYTES_PER_STAGED_FILE = 128;
 
   private record Summary(long sequence, long byteCount, List<BatchRecord> batches) {}
 
@@ -41,13 +40,13 @@ public final class LogTail {
   }
 
   LogTail appendFile(LogFile file, List<Entry> entries) {
-    long stagedFileCount =
-        entries.stream().mapToLong(entry -> countStagedFiles(entry.getData())).sum();
+    long stagedByteCount =
+        entries.stream().mapToLong(entry -> countStagedBytes(entry.getData())).sum();
     return new LogTail(
         this,
         new Summary(
             file.getSequence(),
-            file.byteCount() + stagedFileCount * BYTES_PER_STAGED_FILE,
+            file.byteCount() + stagedByteCount,
             entries.stream().map(TableVersion::createBatchRecord).toList()));
   }
 
@@ -69,8 +68,12 @@ public final class LogTail {
     return Lists.reverse(summaries);
   }
 
-  private static long countStagedFiles(DataChange change) {
-    return (change.getAdded().getPartsCount() > 0 ? change.getAdded().getFileCount() : 0)
-        + (change.getRemoved().getPartsCount() > 0 ? change.getRemoved().getFileCount() : 0);
+  private static long countStagedBytes(DataChange change) {
+    long byteCount = 0;
+    for (PartReference part :
+        Iterables.concat(change.getAdded().getPartsList(), change.getRemoved().getPartsList())) {
+      byteCount += part.getFiles().getAddedByteCount();
+    }
+    return byteCount;
   }
 }

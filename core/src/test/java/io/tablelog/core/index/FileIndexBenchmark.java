@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.FileSet;
@@ -210,7 +211,10 @@ public final class FileIndexBenchmark {
   }
 
   private List<DataFile> scanFiles(BoundPredicate predicate, int maxByteCount) {
-    return index.scanFiles(predicate, ByteString.EMPTY, maxByteCount).join().files();
+    return index
+        .scanFiles(predicate, StatisticsSelection.NONE, ByteString.EMPTY, maxByteCount)
+        .join()
+        .files();
   }
 
   private int drawHotPartition() {
@@ -241,7 +245,7 @@ public final class FileIndexBenchmark {
   private void writeCheckpoint() {
     long start = System.nanoTime();
     Set<String> previousKeys = new HashSet<>(FileIndex.listPartKeys(manifest));
-    manifest = index.writeCheckpoint(version, createWriter(), false).join();
+    manifest = index.writeCheckpoint(version, PartLayout.COLUMNS, createWriter(), false).join();
     index = index.rebaseOnManifest(manifest);
     store.evictUnreferenced(Set.copyOf(index.listReferencedKeys()));
     maxCheckpointNanos = Math.max(maxCheckpointNanos, System.nanoTime() - start);

@@ -2,9 +2,11 @@ package io.tablelog.core.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.storage.ObjectInfo;
@@ -13,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +47,9 @@ class FileIndexPropertyTest {
         new IndexFixture(random.nextInt(4) == 0 ? 50_000 : 64 << 20, 512 << random.nextInt(6));
     index = FileIndex.createEmpty(fixture.store);
     replayedIndex = index;
+    int upgradeStep = random.nextInt(400) - 100;
     for (int step = 0; step < 300; step++) {
+      fixture.layout = step < upgradeStep ? PartLayout.ROWS : PartLayout.COLUMNS;
       int action = random.nextInt(200);
       if (action == 0) {
         dropTable();
@@ -74,10 +79,9 @@ class FileIndexPropertyTest {
     List<DataFile> removed =
         candidates.subList(0, Math.min(candidates.size(), random.nextInt(maxCount)));
     FileSet addedSet = fixture.stageFiles(added);
+    FileList removals = drawSelection().projectFiles(removed);
     FileSet removedSet =
-        random.nextBoolean()
-            ? fixture.stageFiles(removed)
-            : FileSets.createInline(FileList.of(removed));
+        random.nextBoolean() ? fixture.stageFiles(removals) : FileSets.createInline(removals);
     assertThat(
             FileSets.loadVerified(addedSet, fixture.store).join().listFiles().stream()
                 .flatMap(List::stream)
@@ -89,6 +93,12 @@ class FileIndexPropertyTest {
     removed.forEach(liveFiles::remove);
     removedFiles.addAll(removed);
     liveFiles.addAll(added);
+  }
+
+  private StatisticsSelection drawSelection() {
+    return random.nextInt(3) == 0
+        ? StatisticsSelection.ALL
+        : StatisticsSelection.of(random.ints(random.nextInt(3), 1, 8).boxed().toList());
   }
 
   private void dropTable() {
@@ -123,9 +133,21 @@ class FileIndexPropertyTest {
     for (int query = 0; query < 6; query++) {
       BoundPredicate predicate =
           query == 0 ? BoundPredicate.ALWAYS_TRUE : generator.drawPredicate(2);
-      assertThat(IndexFixture.scanFiles(indexes, predicate, 2000 << random.nextInt(10)))
-          .as("files of %s", predicate)
-          .isEqualTo(liveFiles.stream().filter(predicate::mayMatch).toList());
+      StatisticsSelection selection = drawSelection();
+      List<DataFile> expected = liveFiles.stream().filter(predicate::mayMatch).toList();
+      List<DataFile> actual =
+          IndexFixture.scanFiles(indexes, predicate, selection, 2000 << random.nextInt(10));
+      assertThat(actual).as("files of %s", predicate).isEqualTo(expected);
+      assertThat(FileList.of(actual).getDigest()).isEqualTo(FileList.of(expected).getDigest());
+      Streams.forEachPair(
+          actual.stream(),
+          expected.stream(),
+          (file, original) -> {
+            Set<Integer> filteredIds = predicate.getFieldIds();
+            filteredIds.removeAll(file.getPartition().getFieldIds());
+            assertThat(file.getStatistics())
+                .isEqualTo(selection.withFields(filteredIds).projectFile(original).getStatistics());
+          });
     }
     List<DataFile> files = new ArrayList<>(generator.drawFiles(3));
     files.addAll(removedFiles);
@@ -135,7 +157,7 @@ class FileIndexPropertyTest {
         .forEach(file -> files.add(file.toBuilder().setByteCount(5000).build()));
     Collections.shuffle(files, random);
     List<DataFile> sample = files.subList(0, random.nextInt(files.size()));
-    assertThat(indexes.get(0).findMissing(sample).join())
+    assertThat(indexes.get(0).findMissing(drawSelection().projectFiles(sample)).join())
         .isEqualTo(sample.stream().filter(file -> !liveFiles.contains(file)).sorted().toList());
   }
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.DamagedPartException;
@@ -47,7 +48,8 @@ class FileIndexTest {
     assertThat(coldStore.getCache().getByteCount()).isZero();
     assertThat(scanFiles(cold, predicate)).isEqualTo(selectFiles(predicate)).isNotEmpty();
     assertThat(countResidentParts(coldStore)).isBetween(1L, 2L);
-    assertThat(cold.scanFiles(predicate, ByteString.EMPTY, 1 << 20)).isCompleted();
+    assertThat(cold.scanFiles(predicate, StatisticsSelection.NONE, ByteString.EMPTY, 1 << 20))
+        .isCompleted();
   }
 
   @Test
@@ -79,7 +81,7 @@ class FileIndexTest {
             .filter(
                 part ->
                     throughFirstMatch.containsRange(part.getRange())
-                        && !part.isResident(smallStore))
+                        && !part.isResident(StatisticsSelection.NONE, smallStore))
             .map(part -> part.getReference().getKey())
             .toList();
     assertThat(keysBeforeMatch).hasSizeGreaterThan(5);
@@ -90,7 +92,7 @@ class FileIndexTest {
   @Test
   void returnsOneFileWhenItExceedsThePageLimit() {
     BoundPredicate predicate = SyntheticTable.matchPartitions(3, 2);
-    assertThat(IndexFixture.scanFiles(List.of(index), predicate, 0))
+    assertThat(IndexFixture.scanFiles(List.of(index), predicate, StatisticsSelection.NONE, 0))
         .isEqualTo(selectFiles(predicate));
   }
 
@@ -211,7 +213,9 @@ class FileIndexTest {
   }
 
   private long countResidentParts(PartStore store) {
-    return createPartSet().getParts().stream().filter(part -> part.isResident(store)).count();
+    return createPartSet().getParts().stream()
+        .filter(part -> part.isResident(StatisticsSelection.NONE, store))
+        .count();
   }
 
   private List<DataFile> selectFiles(BoundPredicate predicate) {
@@ -219,6 +223,6 @@ class FileIndexTest {
   }
 
   private static List<DataFile> scanFiles(FileIndex index, BoundPredicate predicate) {
-    return IndexFixture.scanFiles(List.of(index), predicate, 100_000);
+    return IndexFixture.scanFiles(List.of(index), predicate, StatisticsSelection.NONE, 100_000);
   }
 }

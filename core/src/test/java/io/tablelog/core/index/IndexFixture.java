@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.FileSet;
@@ -22,6 +23,7 @@ import java.util.List;
 final class IndexFixture {
   final MemoryObjectStore objects = new MemoryObjectStore(InstantSource.system());
   final PartStore store;
+  PartLayout layout = PartLayout.ROWS;
   private final int partByteCount;
   private long uploadCount;
 
@@ -50,7 +52,7 @@ final class IndexFixture {
   }
 
   FileIndexManifest writeCheckpoint(FileIndex index, long version, boolean rewriteAll) {
-    return index.writeCheckpoint(version, createWriter(), rewriteAll).join();
+    return index.writeCheckpoint(version, layout, createWriter(), rewriteAll).join();
   }
 
   /** Lists the objects of the newest writer. */
@@ -67,7 +69,10 @@ final class IndexFixture {
 
   /** Reads all pages, each from the next of {@code indexes}. */
   static List<DataFile> scanFiles(
-      List<FileIndex> indexes, BoundPredicate predicate, int pageByteCount) {
+      List<FileIndex> indexes,
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      int pageByteCount) {
     List<DataFile> files = new ArrayList<>();
     ByteString token = ByteString.EMPTY;
     int pageCount = 0;
@@ -75,7 +80,7 @@ final class IndexFixture {
       FilePage page =
           indexes
               .get(pageCount++ % indexes.size())
-              .scanFiles(predicate, token, pageByteCount)
+              .scanFiles(predicate, statistics, token, pageByteCount)
               .join();
       if (page.files().size() > 1) {
         assertThat(page.files().getEncodedByteCount()).isLessThanOrEqualTo(pageByteCount);

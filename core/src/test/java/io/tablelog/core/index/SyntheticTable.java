@@ -57,6 +57,20 @@ final class SyntheticTable {
         .build();
   }
 
+  /** Returns {@code file} with statistics on {@code columnCount} columns in all. */
+  static DataFile widenFile(DataFile file, int columnCount, RandomGenerator random) {
+    DataFile.Builder builder = file.toBuilder();
+    for (int fieldId = KEY_FIELD + file.getStatistics().size();
+        fieldId < KEY_FIELD + columnCount;
+        fieldId++) {
+      double lowerBound = random.nextDouble();
+      builder.addStatistics(
+          createStatistics(
+              fieldId, Value.ofDouble(lowerBound), Value.ofDouble(lowerBound + KEY_WIDTH)));
+    }
+    return builder.build();
+  }
+
   static BoundPredicate matchPartitions(long first, long count) {
     return count == 1
         ? new BoundPredicate.In(PARTITION_FIELD, List.of(Value.ofLong(first)), false, false)

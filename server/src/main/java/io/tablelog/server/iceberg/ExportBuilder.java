@@ -10,6 +10,7 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
@@ -20,6 +21,7 @@ import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,12 +45,18 @@ final class ExportBuilder {
 
   private static final int ALWAYS_REPLAYED_COMMIT_COUNT = 2_000;
 
+  /** Encoding statistics takes most of a full export's time: about a second for each million. */
+  private static final long MAX_STATISTICS_COUNT = 4_000_000;
+
+  private static final int MIN_STATISTICS_COLUMN_COUNT = 4;
+
   /** A write fails on this scheme before it uploads rows that no cleanup would delete. */
   private static final String UNWRITABLE_LOCATION = "read-only-catalog://tablelog/data";
 
   private final TableEngine engine;
   private final ReadResponse version;
   private final IcebergLayout layout;
+  private final StatisticsSelection statistics;
   private final boolean standalone;
   private final ExportFiles files;
   private final Executor encoders;
@@ -67,6 +75,7 @@ final class ExportBuilder {
     this.version = version;
     this.layout =
         new IcebergLayout(TableDefinition.fromProto(version.getDefinition()), engine.getStore());
+    this.statistics = selectStatistics(layout.getDefinition(), version.getFileCount());
     this.standalone = standalone;
     Supplier<ExportFiles> createFiles =
         () -> new ExportFiles(engine.getStore(), createKey, engine.getParts().getScheduler());
@@ -121,6 +130,17 @@ final class ExportBuilder {
     return builder.finishExport(manifests.data().build(), manifests.deletes().build());
   }
 
+  /**
+   * The readers' filters are unknown, so manifests get as many columns as the table's size allows.
+   */
+  static StatisticsSelection selectStatistics(TableDefinition definition, long fileCount) {
+    long columnCount =
+        Math.max(MIN_STATISTICS_COLUMN_COUNT, MAX_STATISTICS_COUNT / Math.max(fileCount, 1));
+    return columnCount >= definition.getSchema().getFields().size()
+        ? StatisticsSelection.ALL
+        : StatisticsSelection.of(StatisticsPolicy.listFieldIds(definition, columnCount));
+  }
+
   /** Writes one manifest for each page of the sorted index, so each covers a partition range. */
   private ManifestBuilders exportAll() {
     ManifestBuilders manifests = createBuilders(ManifestSet.EMPTY, ManifestSet.EMPTY);
@@ -128,6 +148,9 @@ final class ExportBuilder {
         ReadRequest.newBuilder()
             .setVersion(version.getVersion())
             .setPredicate(BoundPredicate.ALWAYS_TRUE.toProto());
+    if (!statistics.includesAll()) {
+      request.getStatisticsBuilder().addAllFieldIds(statistics.fieldIds());
+    }
     ByteString token = ByteString.EMPTY;
     do {
       ReadResponse page = engine.readSnapshot(request.setResumeToken(token).build()).join();
@@ -218,7 +241,9 @@ final class ExportBuilder {
 
   private Map<String, DataFile> loadFilesByPath(FileSet set) {
     return Maps.uniqueIndex(
-        Iterables.concat(FileSets.loadFiles(set, engine.getParts(), part -> true).join()),
+        Iterables.transform(
+            Iterables.concat(FileSets.loadFiles(set, engine.getParts(), part -> true).join()),
+            statistics::projectFile),
         DataFile::getPhysicalPath);
   }
 

@@ -68,6 +68,7 @@ final class ScanPlanner {
     scan.findSelectedNames().ifPresent(columns::resolveIds);
     Function<io.tablelog.core.file.DataFile, DataFile> converter = layout.createFileConverter();
     Optional<Set<Integer>> statisticsIds = scan.findStatisticsNames().map(columns::resolveIds);
+    request.getStatisticsBuilder().addAllFieldIds(statisticsIds.orElse(Set.of()));
     request
         .setResumeToken(scan.getResumeToken())
         .setPredicate(

@@ -4,12 +4,14 @@ import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 record InitialSnapshot(long version, @Nullable Integer orderFieldId, List<DataFile> files) {
   static InitialSnapshot loadFiles(Table table, long version, @Nullable Integer orderFieldId) {
+    StatisticsSelection statistics =
+        StatisticsSelection.of(Stream.ofNullable(orderFieldId).toList());
     List<DataFile> files =
-        new ArrayList<>(table.getSnapshotAt(version).scanFiles(Predicates.alwaysTrue()));
+        new ArrayList<>(
+            table
+                .getSnapshotAt(version)
+                .withStatistics(statistics)
+                .scanFiles(Predicates.alwaysTrue()));
     files.sort(
         Comparator.<DataFile>comparingLong(
                 file -> orderFieldId == null ? 0 : getEarliestTime(file, orderFieldId))

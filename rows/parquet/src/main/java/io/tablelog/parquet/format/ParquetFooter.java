@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.store.ByteRange;
 import io.tablelog.parquet.store.FileStores;
@@ -216,8 +217,8 @@ public final class ParquetFooter {
   }
 
   /**
-   * Describes a file that has field ids: its size, its row count and the statistics of its
-   * top-level scalar columns. The caller sets the path and the partition.
+   * Describes a file that has field ids: its size, its row count and the statistics that {@link
+   * StatisticsPolicy} selects. The caller sets the path and the partition.
    */
   public DataFile.Builder describeFile(TableDefinition definition) {
     return describeFile(definition, true);
@@ -230,9 +231,9 @@ public final class ParquetFooter {
             .setByteCount(byteCount)
             .setRowCount(getRowCount())
             .setHasFieldIds(hasFieldIds);
+    Set<Integer> fieldIds = StatisticsPolicy.listFieldIds(definition);
     for (Field field : definition.getSchema().getFields()) {
-      // The partition value already is the exact statistic of a partition column.
-      if (!field.type().isNested() && !definition.getPartitionFieldIds().contains(field.id())) {
+      if (fieldIds.contains(field.id())) {
         root.findChild(field, definition, hasFieldIds)
             .map(
                 column ->

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -135,7 +137,7 @@ public final class FileEncoder {
     return content;
   }
 
-  /** Describes the completed file, with statistics of its top-level scalar columns. */
+  /** Describes the completed file, with the statistics that {@link StatisticsPolicy} selects. */
   DataFile describeFile(TableDefinition definition, String path, Partition partition) {
     DataFile.Builder file =
         DataFile.builder()
@@ -143,13 +145,11 @@ public final class FileEncoder {
             .setPartition(partition)
             .setByteCount(content.getByteCount())
             .setRowCount(rowCount);
+    Set<Integer> fieldIds = StatisticsPolicy.listFieldIds(definition);
     List<FileSchema.Leaf> leaves = schema.getLeaves();
     for (int leafIndex = 0; leafIndex < leaves.size(); leafIndex++) {
       Field field = leaves.get(leafIndex).field();
-      // The partition value already is the exact statistic of a partition column.
-      if (leaves.get(leafIndex).path().size() == 1
-          && definition.getSchema().findField(field.id()).isPresent()
-          && partition.indexOf(field.id()) < 0) {
+      if (fieldIds.contains(field.id())) {
         ValueStatistics statistics = ValueStatistics.EMPTY;
         for (int index = leafIndex; index < writtenChunks.size(); index += leaves.size()) {
           statistics = statistics.mergeWith(writtenChunks.get(index).statistics());

@@ -1,0 +1,57 @@
+package io.tablelog.core.file;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The columns whose statistics a reader needs.
+ *
+ * @param fieldIds ascending and distinct; empty if {@code includesAll}
+ */
+public record StatisticsSelection(boolean includesAll, List<Integer> fieldIds) {
+  public static final StatisticsSelection ALL = new StatisticsSelection(true, List.of());
+  public static final StatisticsSelection NONE = new StatisticsSelection(false, List.of());
+
+  public StatisticsSelection {
+    fieldIds = includesAll || fieldIds.isEmpty() ? List.of() : List.copyOf(new TreeSet<>(fieldIds));
+  }
+
+  /** Selects the columns with {@code fieldIds}. */
+  public static StatisticsSelection of(Collection<Integer> fieldIds) {
+    return new StatisticsSelection(false, List.copyOf(fieldIds));
+  }
+
+  /** Returns a selection that also includes {@code addedFieldIds}. */
+  public StatisticsSelection withFields(Collection<Integer> addedFieldIds) {
+    return new StatisticsSelection(
+        includesAll, ImmutableList.copyOf(Iterables.concat(fieldIds, addedFieldIds)));
+  }
+
+  /** Returns whether {@code file} may have been added with selected statistics that it omits. */
+  public boolean isOmittedFrom(DataFile file) {
+    return file.omitsStatistics()
+        && (includesAll
+            || Iterables.any(
+                fieldIds,
+                fieldId ->
+                    file.getPartition().indexOf(fieldId) < 0
+                        && file.findStatistics(fieldId) == null));
+  }
+
+  /** Returns {@code file} without the statistics of other columns. */
+  public DataFile projectFile(DataFile file) {
+    if (includesAll) {
+      return file;
+    }
+    return fieldIds.isEmpty() ? file.omitStatistics() : file.retainStatistics(fieldIds::contains);
+  }
+
+  /** Applies {@link #projectFile} to each of {@code files}. */
+  public FileList projectFiles(List<DataFile> files) {
+    return FileList.of(includesAll ? files : Lists.transform(files, this::projectFile));
+  }
+}

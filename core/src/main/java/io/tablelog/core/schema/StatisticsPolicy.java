@@ -1,0 +1,38 @@
+package io.tablelog.core.schema;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Chooses the columns whose statistics a writer puts in a new file's description. */
+public final class StatisticsPolicy {
+  private StatisticsPolicy() {}
+
+  /**
+   * Returns the field ids of the sort order, the columns that {@link
+   * TableProperties#STATISTICS_COLUMNS} names, and then the first columns of the schema. Nested
+   * columns get no statistics, and a partition value is its column's exact statistic.
+   */
+  public static Set<Integer> listFieldIds(TableDefinition definition) {
+    return listFieldIds(definition, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like the other form, but takes at most {@code maxLeadingCount} of the schema's first columns.
+   */
+  public static Set<Integer> listFieldIds(TableDefinition definition, long maxLeadingCount) {
+    long leadingCount =
+        Math.min(maxLeadingCount, TableProperties.getStatisticsColumnCount(definition));
+    Predicate<Field> isEligible =
+        field ->
+            !field.type().isNested() && !definition.getPartitionFieldIds().contains(field.id());
+    return Streams.concat(
+            TableProperties.listColumns(definition, TableProperties.SORT_BY).stream(),
+            TableProperties.listColumns(definition, TableProperties.STATISTICS_COLUMNS).stream(),
+            definition.getSchema().getFields().stream().filter(isEligible).limit(leadingCount))
+        .filter(isEligible)
+        .map(Field::id)
+        .collect(ImmutableSet.toImmutableSet());
+  }
+}
