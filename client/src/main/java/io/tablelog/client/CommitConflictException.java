@@ -25,6 +25,15 @@ public final class CommitConflictException extends CommitRefusedException {
     this.hold = refusal.getHold();
   }
 
+  /** Creates the exception of a job that gives up after a conflict. */
+  public CommitConflictException(
+      String message, long conflictingVersion, List<DataFile> conflictingFiles) {
+    super(message);
+    this.conflictingVersion = conflictingVersion;
+    this.conflictingFiles = ImmutableList.copyOf(conflictingFiles);
+    this.hold = HoldResponse.getDefaultInstance();
+  }
+
   /** Returns the version that caused the conflict, or 0 if only the files are known. */
   public long getConflictingVersion() {
     return conflictingVersion;

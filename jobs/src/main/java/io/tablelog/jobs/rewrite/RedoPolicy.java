@@ -13,11 +13,8 @@ import java.time.Duration;
  * @param maxRoundCount the number of rounds after which a conflict is thrown
  */
 public record RedoPolicy(Duration reservation, int maxRoundCount) implements Serializable {
-  /**
-   * No reservation, because it delays other writers. Set one when conflicting commits arrive more
-   * often than a round of redo takes; journal/merge-redo.md has the measurements.
-   */
-  public static final RedoPolicy DEFAULT = new RedoPolicy(Duration.ZERO, 100);
+  /** A delay starts at a fraction of a second, and approaches this limit only if that fails. */
+  public static final RedoPolicy DEFAULT = new RedoPolicy(Duration.ofSeconds(10), 1000);
 
   public RedoPolicy {
     checkArgument(!reservation.isNegative(), "reservation=%s is negative", reservation);

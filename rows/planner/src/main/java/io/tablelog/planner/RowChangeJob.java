@@ -1,12 +1,17 @@
 package io.tablelog.planner;
 
+import com.google.common.base.Stopwatch;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.TableJob;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Statement;
+import io.tablelog.planner.source.MaterializedSource;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * statement on version V - 1.
  */
 public final class RowChangeJob extends TableJob {
+  /** Bounds the total delay that a statement which reads its own target imposes on appends. */
+  private static final int MAX_RERUN_COUNT = 3;
+
   private final RedoPolicy policy;
   private final Function<Transaction, Statement> statementFactory;
 
@@ -22,8 +30,7 @@ public final class RowChangeJob extends TableJob {
    * Creates a job that does nothing until it is committed.
    *
    * @param statementFactory prepares the statement for a new transaction, once for each attempt,
-   *     and never if the batch is committed already. It may add files and schema changes to the
-   *     transaction.
+   *     and never if the batch is committed already. It may add schema changes to the transaction.
    */
   public RowChangeJob(
       Table table,
@@ -35,6 +42,22 @@ public final class RowChangeJob extends TableJob {
     this.statementFactory = statementFactory;
   }
 
+  /**
+   * Runs {@code statement} once, and commits {@code transaction}. The caller closes both.
+   *
+   * @param batch null to commit without a batch id
+   * @throws CommitConflictException also if {@link Statement#getOtherReads} have changed
+   * @throws SchemaChangedException if the statement must be prepared for another definition
+   */
+  public static JobResult commitStatement(
+      Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
+    try {
+      return runStatement(transaction, statement, policy, batch);
+    } catch (StaleSourceException e) {
+      throw e.toConflict("Run the statement again.");
+    }
+  }
+
   @Override
   protected boolean redoesConflicts() {
     return true;
@@ -42,10 +65,35 @@ public final class RowChangeJob extends TableJob {
 
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
-    try (Transaction transaction = table.beginTransaction();
-        Statement statement = statementFactory.apply(transaction)) {
-      throw new UnsupportedOperationException(
-          "The planner cannot run %s with %s yet".formatted(statement, policy));
+    Predicate reservedRows = null;
+    for (int runCount = 1; ; runCount++) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      try (Transaction transaction = table.beginTransaction()) {
+        transaction.setOperation(operation);
+        if (reservedRows != null) {
+          transaction.reserveRows(reservedRows, policy.reservation());
+          var unused = transaction.advanceReadVersion();
+        }
+        try (Statement statement = statementFactory.apply(transaction)) {
+          return runStatement(transaction, statement, policy, batch);
+        }
+      } catch (StaleSourceException e) {
+        if (runCount > MAX_RERUN_COUNT || runCount >= policy.maxRoundCount()) {
+          throw e.toConflict(
+              "That happened in each of %s runs. The last took %s ms, and the statement may delay other writers for %s ms. Set a longer reservation, or store that query's result in another table first."
+                  .formatted(
+                      runCount, stopwatch.elapsed().toMillis(), policy.reservation().toMillis()));
+        }
+        reservedRows =
+            stopwatch.elapsed().compareTo(policy.reservation()) < 0 ? e.readPredicate : null;
+      }
+    }
+  }
+
+  private static JobResult runStatement(
+      Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
+    try (MaterializedSource source = MaterializedSource.materializeSource(statement, transaction)) {
+      return new StatementRun(transaction, statement, source, policy).runRounds(batch);
     }
   }
 }

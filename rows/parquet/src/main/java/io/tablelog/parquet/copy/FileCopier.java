@@ -30,7 +30,10 @@ public final class FileCopier {
   private final Supplier<String> allocatePath;
   private final WriterOptions options;
 
-  /** Creates a copier to a table's {@code store}. It writes lineage if an input has any. */
+  /**
+   * Creates a copier to a table's {@code store}. It writes lineage if an input has any, or if
+   * {@code options} say so.
+   */
   public FileCopier(
       TableReader reader, ObjectStore store, Supplier<String> allocatePath, WriterOptions options) {
     this.reader = reader;
@@ -69,7 +72,7 @@ public final class FileCopier {
           input);
       positionsByFile.put(input, positions.get(index));
     }
-    boolean hasLineage = inputs.stream().anyMatch(DataFile::hasLineage);
+    boolean hasLineage = options.hasLineage() || inputs.stream().anyMatch(DataFile::hasLineage);
     try (TableWriter writer =
         new TableWriter(
             reader.getDefinition(), store, allocatePath, options.withLineage(hasLineage))) {

@@ -5,7 +5,6 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +18,9 @@ public final class PartitionSplitter {
    * Receives the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes.
    */
   @FunctionalInterface
-  public interface RowSink {
+  public interface RowSink<E extends Exception> {
     void writeRows(
-        Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end)
-        throws IOException;
+        Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end) throws E;
   }
 
   public PartitionSplitter(TableDefinition definition) {
@@ -32,7 +30,7 @@ public final class PartitionSplitter {
   }
 
   /** Splits a batch that is not empty. */
-  public void splitBatch(RowBatch batch, RowSink sink) throws IOException {
+  public <E extends Exception> void splitBatch(RowBatch batch, RowSink<E> sink) throws E {
     ScalarVector[] keys = getKeys(batch);
     int rowCount = batch.getRowCount();
     int equalCount = keys.length == 0 ? rowCount : 1;

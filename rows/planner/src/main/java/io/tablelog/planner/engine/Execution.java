@@ -11,6 +11,11 @@ public interface Execution {
   /** Returns the size of the largest source that the driver and each executor can hold. */
   long getMaxBroadcastByteCount();
 
+  /** Returns the bytes of files that the driver processes sooner than it could start tasks. */
+  default long getMaxDriverWeight() {
+    return 16 << 20;
+  }
+
   /** Makes {@code value} available to tasks and to the driver, until the statement is closed. */
   <T extends Serializable> SerializableSupplier<T> broadcastValue(T value);
 

@@ -1,59 +1,80 @@
 package io.tablelog.planner.engine;
 
-import io.tablelog.client.FileAllocator;
-import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
 import java.io.Serializable;
-import java.util.function.Function;
-import java.util.function.IntConsumer;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Evaluates one statement's expressions. A row is a byte array in the engine's own encoding, which
- * the planner never interprets. Positions count all rows of a Parquet file from 0: the engine
- * ignores deletion vectors, and the planner applies them.
+ * Evaluates one statement's expressions. A source row is a byte array in the engine's own encoding.
+ * Positions count all rows of a Parquet file from 0. The planner deals with deletion vectors, row
+ * ids and partitions, and writes all files.
  *
  * <p>The planner calls these methods from many threads of its own, on executors and in the driver.
- * It uses each cursor, evaluator and writer from one thread at a time. The ON condition and the
- * current time must give the same results in every call.
+ * It uses each cursor and evaluator from one thread at a time. The ON condition and the current
+ * time must give the same results in every call.
  */
 public interface RowEngine extends Serializable {
-  /** Returns the store whose root is the table's. The planner does not close it. */
+  /** Returns the table's store, which retries failed requests. The planner does not close it. */
   ObjectStore getTableStore();
 
-  /** Returns the store and key of a data file, which is outside the table if it was imported. */
-  FileStores.StoredFile resolvePath(String path);
+  /** Returns the stores of imported files. The planner does not close them. */
+  FileStores getFileStores();
+
+  /** Returns the executor, with no limit on its threads, on which a task reads and writes ahead. */
+  default Executor getExecutor() {
+    return SharedThreads.EXECUTOR;
+  }
+
+  /** Returns the size and the buffers of new files. */
+  WriterOptions getWriterOptions();
 
   /**
-   * Reports, by ascending position, a hash of the target's operands of the equalities in the ON
-   * condition. With no equality the hash is a constant.
+   * Reports, for each of {@code positions} in order, a hash of the target's operands of the
+   * equalities in the ON condition. With no equality the hash is a constant.
    *
-   * @param filter rows that do not match it may be omitted
+   * @see KeyHashes#scanColumns
    */
-  void scanKeys(TargetFile file, BoundPredicate filter, KeyConsumer consumer);
+  void scanKeys(TargetFile file, RoaringBitmap positions, KeyConsumer consumer);
 
   /**
-   * Reports, in ascending order, the positions of the rows that satisfy the WHERE clause, or the
-   * condition of any NOT MATCHED BY SOURCE clause.
+   * Announces the files in which a task will select or update rows, for an engine that batches
+   * them.
    */
-  void selectRows(TargetFile file, IntConsumer consumer);
+  default void prepareSelection(List<DataFile> files) {}
 
   /**
-   * Opens the rows at the ascending {@code positions}, with only the columns that the ON condition
-   * and the clauses need. It should fetch the first bytes, since files are opened in parallel.
+   * Returns those of {@code positions} whose rows satisfy the WHERE clause, or the condition of any
+   * NOT MATCHED BY SOURCE clause.
    */
-  TargetCursor openRows(TargetFile file, int[] positions);
+  RoaringBitmap selectRows(TargetFile file, RoaringBitmap positions);
 
-  /** Returns an evaluator of the NOT MATCHED clauses, which maps a source row to its action. */
-  Function<byte[], Action> createInsertEvaluator();
+  /**
+   * Opens the rows at {@code positions}, with only the columns that the ON condition and the
+   * clauses need. It should request the first bytes, since files are opened ahead of their use.
+   */
+  TargetCursor openCursor(TargetFile file, RoaringBitmap positions);
 
-  /** Starts a data file for the rows of actions. */
-  RowWriter openWriter(Partition partition, FileAllocator allocator);
+  InsertEvaluator createInsertEvaluator();
 
   /** Receives the key hashes of a file's rows. */
   @FunctionalInterface
   interface KeyConsumer {
     void acceptKey(int position, long keyHash);
+  }
+
+  /** Evaluates the NOT MATCHED clauses. */
+  @FunctionalInterface
+  interface InsertEvaluator {
+    /**
+     * Returns whether a clause applies to {@code sourceRow}. If so, it has appended a value for
+     * each of the table's columns, which are the first columns of {@code output}.
+     */
+    boolean evaluateClauses(byte[] sourceRow, RowBatch output);
   }
 }

@@ -2,6 +2,8 @@ package io.tablelog.planner.engine;
 
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -29,6 +31,27 @@ public interface Statement extends AutoCloseable {
   default Predicate getOtherReads() {
     return Predicates.alwaysFalse();
   }
+
+  /** Returns whether a compaction also changes the result of {@link #getOtherReads}. */
+  default boolean dependsOnFileLayout() {
+    return false;
+  }
+
+  /** Returns files that the statement adds whatever the target holds, as an overwrite does. */
+  default List<DataFile> getAddedFiles() {
+    return List.of();
+  }
+
+  /**
+   * Returns whether a run with no batch id that changes nothing commits nothing. Its result then
+   * has the version that it read.
+   */
+  default boolean skipsEmptyCommit() {
+    return false;
+  }
+
+  /** Reports that a round, counted from 1, has written its files. */
+  default void reportRound(int roundNumber) {}
 
   @Override
   void close();

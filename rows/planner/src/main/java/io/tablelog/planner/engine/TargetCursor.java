@@ -1,9 +1,10 @@
 package io.tablelog.planner.engine;
 
+import io.tablelog.parquet.batch.RowBatch;
 import java.util.List;
 
 /** Iterates over chosen rows of a target file, and evaluates the statement on the current one. */
-public interface TargetCursor extends AutoCloseable {
+public interface TargetCursor {
   /** Moves to the next position that the cursor was opened with. It starts before the first. */
   void advanceRow();
 
@@ -15,9 +16,9 @@ public interface TargetCursor extends AutoCloseable {
    * that many {@code matchingSourceRows}. The list is empty only for a row that {@link
    * RowEngine#selectRows} reported: then it evaluates the NOT MATCHED BY SOURCE clauses, or the
    * assignments of an UPDATE.
+   *
+   * @param output starts with the table's columns. An update appends a value to each of them, and
+   *     the planner finishes the row.
    */
-  Action evaluateClauses(List<byte[]> matchingSourceRows);
-
-  @Override
-  void close();
+  Action evaluateClauses(List<byte[]> matchingSourceRows, RowBatch output);
 }

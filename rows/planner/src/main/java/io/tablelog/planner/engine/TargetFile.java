@@ -3,16 +3,29 @@ package io.tablelog.planner.engine;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.parquet.read.DataFileReader;
+import io.tablelog.parquet.read.OpenedFile;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.Transfers;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
-/** A file of the target that a task examines. */
-public interface TargetFile {
-  /** Returns the file without its deletion vector. */
-  DataFile getDataFile();
+/** A file of the target whose footer has been read. */
+public record TargetFile(TableReader reader, OpenedFile openedFile) {
+  public static TargetFile openFile(TableReader reader, DataFile file) {
+    return new TargetFile(reader, Transfers.awaitResult(reader.readFooter(file)));
+  }
 
-  /**
-   * Implements {@link RowEngine#scanKeys} for keys that are plain columns, with the hashes of
-   * {@link KeyHashes#hashValues}.
-   */
-  void scanKeyColumns(List<Field> keyFields, BoundPredicate filter, RowEngine.KeyConsumer consumer);
+  /** Returns those of {@code positions} whose statistics allow {@code predicate} to match. */
+  public RoaringBitmap prunePositions(RoaringBitmap positions, BoundPredicate predicate) {
+    return predicate.mayMatch(openedFile.file())
+        ? RoaringBitmap.and(
+            positions, Transfers.awaitResult(reader.selectPositions(openedFile, predicate)))
+        : new RoaringBitmap();
+  }
+
+  /** Opens {@code columns} of the rows at {@code positions}, and requests their first pages. */
+  public DataFileReader openRows(List<Field> columns, RoaringBitmap positions) {
+    return reader.openRows(openedFile, columns, positions);
+  }
 }

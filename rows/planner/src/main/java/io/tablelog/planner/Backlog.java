@@ -1,0 +1,140 @@
+package io.tablelog.planner;
+
+import io.tablelog.client.Change;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.planner.task.FileActions;
+import io.tablelog.planner.task.FileChange;
+import io.tablelog.planner.task.StatementPlan;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces concurrent commits to the net changes that a statement must examine. It has no state for
+ * a file on which the result does not depend, so its size is independent of the table's.
+ */
+final class Backlog {
+  /** Keeps updated rows in the order of their arrival, and so their pages' bounds narrow. */
+  static final Comparator<DataFile> OLDEST_FIRST =
+      Comparator.<DataFile>comparingLong(file -> file.getAttributes().addedVersion().orElse(0))
+          .thenComparing(Comparator.naturalOrder());
+
+  private final StatementPlan plan;
+
+  /** By path, the files with actions, as they were examined. */
+  private final Map<String, AffectedFile> affectedFiles = new HashMap<>();
+
+  private final Map<String, FileChange> changes = new HashMap<>();
+  private boolean hasRewrites;
+
+  private record AffectedFile(DataFile file, FileActions actions) {}
+
+  Backlog(StatementPlan plan) {
+    this.plan = plan;
+  }
+
+  void addFiles(Collection<DataFile> files) {
+    files.forEach(file -> addFile(file, 0));
+  }
+
+  void addCommit(Change commit) {
+    Set<String> addedPaths = new HashSet<>();
+    commit.addedFiles().forEach(file -> addedPaths.add(file.getPhysicalPath()));
+    Set<String> unaffectedPaths = new HashSet<>();
+    Map<Partition, Long> moveVersions = new HashMap<>();
+    for (DataFile file : commit.removedFiles()) {
+      FileChange change = removeFile(file.getPhysicalPath(), addedPaths, commit.entry().version());
+      if (change == null) {
+        unaffectedPaths.add(file.getPhysicalPath());
+      } else {
+        moveVersions.merge(file.getPartition(), change.moveVersion(), Math::max);
+        hasRewrites = true;
+      }
+    }
+    HistoryEntry.Kind kind = commit.entry().kind();
+    // Across partition specifications, a compaction moves rows between partitions.
+    boolean keepsPartitionRows =
+        kind == HistoryEntry.Kind.COMPACTION
+            && (moveVersions.isEmpty() || hasOneSpecification(commit));
+    for (DataFile file : commit.addedFiles()) {
+      boolean hasOnlyUnaffectedRows =
+          (keepsPartitionRows && !moveVersions.containsKey(file.getPartition()))
+              || (kind != HistoryEntry.Kind.RESTORE
+                  && unaffectedPaths.contains(file.getPhysicalPath()));
+      if (!hasOnlyUnaffectedRows && plan.mayDependOn(file)) {
+        addFile(file, moveVersions.getOrDefault(file.getPartition(), 0L));
+        hasRewrites |= commit.entry().removed().fileCount() > 0;
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return changes.isEmpty();
+  }
+
+  /** Returns whether some of the work comes from commits other than appends. */
+  boolean hasRewrites() {
+    return hasRewrites;
+  }
+
+  /** Returns the estimated cost of the work, in bytes. */
+  long getWeight() {
+    return changes.values().stream().mapToLong(FileChange::getWeight).sum();
+  }
+
+  /** Removes all changes. The caller examines them, and then calls {@link #setActions}. */
+  List<FileChange> takeChanges() {
+    List<FileChange> taken =
+        changes.values().stream()
+            .sorted(Comparator.comparing(FileChange::getFile, OLDEST_FIRST))
+            .toList();
+    changes.clear();
+    hasRewrites = false;
+    return taken;
+  }
+
+  void setActions(DataFile file, FileActions actions) {
+    affectedFiles.put(file.getPhysicalPath(), new AffectedFile(file, actions));
+  }
+
+  private void addFile(DataFile file, long moveVersion) {
+    changes.merge(
+        file.getPhysicalPath(),
+        new FileChange(null, file, FileActions.NONE, moveVersion),
+        (earlier, unused) ->
+            new FileChange(earlier.before(), file, earlier.actions(), moveVersion));
+  }
+
+  /** Returns the removal, or null if the file's rows are known not to affect the result. */
+  private @Nullable FileChange removeFile(String path, Set<String> addedPaths, long version) {
+    AffectedFile affected = affectedFiles.remove(path);
+    FileChange earlier =
+        affected == null
+            ? changes.remove(path)
+            : new FileChange(affected.file(), null, affected.actions(), 0);
+    if (earlier == null || earlier.before() == null) {
+      return earlier;
+    }
+    boolean mayMoveRows = plan.hasLineage() && !addedPaths.isEmpty() && !addedPaths.contains(path);
+    FileChange removal =
+        new FileChange(earlier.before(), null, earlier.actions(), mayMoveRows ? version : 0);
+    changes.put(path, removal);
+    return removal;
+  }
+
+  private static boolean hasOneSpecification(Change commit) {
+    return Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
+            .mapToInt(file -> file.getAttributes().partitionSpecId())
+            .distinct()
+            .count()
+        == 1;
+  }
+}

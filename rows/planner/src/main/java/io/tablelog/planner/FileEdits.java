@@ -1,0 +1,79 @@
+package io.tablelog.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.client.Committed;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.planner.task.Removal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Keeps a transaction's added and removed files equal to a statement's current result. */
+final class FileEdits {
+  private final Transaction transaction;
+  private final Map<String, DataFile> removedFiles = new HashMap<>();
+
+  /** By the path of a removed file or of an output, the files that the commit adds for it. */
+  private final Map<String, List<DataFile>> addedFiles = new HashMap<>();
+
+  /** By path, each output as it was written, with the rows that have been retracted since. */
+  private final Map<String, Removal> outputs = new HashMap<>();
+
+  FileEdits(Transaction transaction) {
+    this.transaction = transaction;
+  }
+
+  /** Replaces a file of the read version. */
+  void replaceFile(DataFile file, List<DataFile> replacements) {
+    removedFiles.put(file.getPhysicalPath(), file);
+    transaction.removeFiles(List.of(file));
+    setAddedFiles(file.getPhysicalPath(), replacements);
+  }
+
+  /** Undoes any {@link #replaceFile} for {@code path}. */
+  void cancelReplacement(String path) {
+    DataFile removed = removedFiles.remove(path);
+    if (removed != null) {
+      transaction.cancelRemovals(List.of(removed));
+      transaction.cancelAdditions(requireNonNull(addedFiles.remove(path)));
+    }
+  }
+
+  void addOutputs(List<DataFile> files) {
+    for (DataFile file : files) {
+      outputs.put(file.getPhysicalPath(), new Removal(file, new RoaringBitmap()));
+      setAddedFiles(file.getPhysicalPath(), List.of(file));
+    }
+  }
+
+  /** Retracts rows of an output, and returns all that it must lose in {@link #setAddedFiles}. */
+  Removal retractRows(String path, RoaringBitmap positions) {
+    Removal removal = requireNonNull(outputs.get(path));
+    removal.positions().or(positions);
+    return removal;
+  }
+
+  void setAddedFiles(String path, List<DataFile> files) {
+    List<DataFile> previous = addedFiles.put(path, files);
+    if (previous != null) {
+      transaction.cancelAdditions(previous);
+    }
+    transaction.addFiles(files);
+  }
+
+  boolean isEmpty() {
+    return removedFiles.isEmpty() && addedFiles.values().stream().allMatch(List::isEmpty);
+  }
+
+  JobResult createResult(Committed committed, int roundCount) {
+    return JobResult.createResult(
+        committed,
+        addedFiles.values().stream().flatMap(List::stream).toList(),
+        removedFiles.values(),
+        roundCount);
+  }
+}

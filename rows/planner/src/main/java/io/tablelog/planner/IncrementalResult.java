@@ -1,0 +1,220 @@
+package io.tablelog.planner;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.engine.Prefetcher;
+import io.tablelog.planner.engine.SerializableSupplier;
+import io.tablelog.planner.source.MaterializedSource;
+import io.tablelog.planner.source.RowBlock;
+import io.tablelog.planner.source.SourceIndex;
+import io.tablelog.planner.source.SourceLookup;
+import io.tablelog.planner.source.SourceRows;
+import io.tablelog.planner.task.FileActions;
+import io.tablelog.planner.task.FileChange;
+import io.tablelog.planner.task.InsertTask;
+import io.tablelog.planner.task.KeyProbe;
+import io.tablelog.planner.task.MatchCounts;
+import io.tablelog.planner.task.MatchTask;
+import io.tablelog.planner.task.OutputSegment;
+import io.tablelog.planner.task.Removal;
+import io.tablelog.planner.task.RowRemover;
+import io.tablelog.planner.task.StatementPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The result of a statement on its transaction's read version. Each round examines the backlog, and
+ * changes only the outputs that it affects.
+ */
+final class IncrementalResult {
+  private static final int EXECUTOR_PREFETCH_COUNT = 16;
+
+  /** A round in the driver reads all of its files at once, because other writers may be waiting. */
+  private static final int DRIVER_PREFETCH_COUNT = 128;
+
+  private final StatementPlan plan;
+  private final Execution execution;
+  private final MaterializedSource source;
+  private final Backlog backlog;
+  private final FileEdits edits;
+  private final Supplier<SerializableSupplier<StatementPlan>> broadcastPlan;
+  private final MatchCounts matchCounts = new MatchCounts();
+  private final List<OutputSegment> insertedSegments = new ArrayList<>();
+  private int roundCount;
+
+  IncrementalResult(
+      StatementPlan plan,
+      Execution execution,
+      MaterializedSource source,
+      Backlog backlog,
+      FileEdits edits) {
+    this.plan = plan;
+    this.execution = execution;
+    this.source = source;
+    this.backlog = backlog;
+    this.edits = edits;
+    this.broadcastPlan = Suppliers.memoize(() -> execution.broadcastValue(plan));
+  }
+
+  int getRoundCount() {
+    return roundCount;
+  }
+
+  /** Returns whether the next round runs in the driver, where it never waits for a task slot. */
+  boolean isNextRoundSmall() {
+    return backlog.getWeight() <= execution.getMaxDriverWeight();
+  }
+
+  void runRound() {
+    boolean small = isNextRoundSmall();
+    List<FileChange> changes = backlog.takeChanges();
+    roundCount++;
+    changes.forEach(change -> edits.cancelReplacement(change.getFile().getPhysicalPath()));
+    if (small) {
+      runInDriver(changes);
+    } else {
+      runOnExecutors(changes);
+    }
+  }
+
+  /** Uploads updated rows, inserted rows and vectors at once, so that a round waits for one PUT. */
+  private void runInDriver(List<FileChange> changes) {
+    RowRemover remover = new RowRemover(plan, roundCount > 1);
+    SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
+    try (MatchTask task = new MatchTask(plan, lookup, changes, DRIVER_PREFETCH_COUNT)) {
+      MatchTask.Effects effects = task.examineRows();
+      var writes =
+          CompletableFuture.supplyAsync(
+              () -> task.finishWrites(remover), plan.engine().getExecutor());
+      try {
+        applyEffects(List.of(effects), remover);
+      } finally {
+        Prefetcher.awaitCompletion(writes);
+      }
+      applyWrites(changes, Transfers.awaitResult(writes));
+    }
+  }
+
+  private void runOnExecutors(List<FileChange> changes) {
+    SerializableSupplier<StatementPlan> sharedPlan = broadcastPlan.get();
+    var assignments =
+        source
+            .rows()
+            .assignLookups(TaskAssignment.assignChanges(changes, execution), new KeyProbe(plan));
+    List<SerializableSupplier<MatchTask.Result>> tasks = new ArrayList<>();
+    for (SourceRows.Assignment<FileChange> assignment : assignments) {
+      tasks.add(
+          () -> {
+            try (MatchTask task =
+                new MatchTask(
+                    sharedPlan.get(),
+                    assignment.lookup().get(),
+                    assignment.inputs(),
+                    EXECUTOR_PREFETCH_COUNT)) {
+              return new MatchTask.Result(
+                  task.examineRows(), task.finishWrites(new RowRemover(sharedPlan.get(), false)));
+            }
+          });
+    }
+    List<MatchTask.Result> results = execution.runTasks("Changing rows", tasks);
+    for (int index = 0; index < results.size(); index++) {
+      applyWrites(assignments.get(index).inputs(), results.get(index).writes());
+    }
+    applyEffects(
+        results.stream().map(MatchTask.Result::effects).toList(), new RowRemover(plan, false));
+  }
+
+  private void applyWrites(List<FileChange> changes, MatchTask.Writes writes) {
+    edits.addOutputs(writes.outputs());
+    for (FileChange change : changes) {
+      DataFile file = change.getFile();
+      FileActions actions = writes.actions().get(file.getPhysicalPath());
+      if (actions != null) {
+        backlog.setActions(file, actions);
+      }
+      List<DataFile> replacements = writes.replacements().get(file.getPhysicalPath());
+      if (replacements != null) {
+        edits.replaceFile(file, replacements);
+      }
+    }
+  }
+
+  /** Inserts the source rows that have lost their last match, and retracts obsolete outputs. */
+  private void applyEffects(List<MatchTask.Effects> effects, RowRemover remover) {
+    RoaringBitmap recounted = new RoaringBitmap();
+    for (MatchTask.Effects effect : effects) {
+      recounted.or(effect.gained().getMatched());
+      recounted.or(effect.lost().getMatched());
+    }
+    RoaringBitmap unmatchedBefore = matchCounts.filterUnmatched(recounted);
+    if (roundCount == 1 && plan.insertsRows()) {
+      recounted.add(0L, source.rowCount());
+      unmatchedBefore.clear();
+    }
+    Map<String, RoaringBitmap> retractions = new TreeMap<>();
+    Function<String, RoaringBitmap> getRetractions =
+        path -> retractions.computeIfAbsent(path, unused -> new RoaringBitmap());
+    for (MatchTask.Effects effect : effects) {
+      matchCounts.addCounts(effect.gained());
+      matchCounts.subtractCounts(effect.lost());
+      effect.retractions().forEach((path, positions) -> getRetractions.apply(path).or(positions));
+    }
+    RoaringBitmap unmatchedAfter = matchCounts.filterUnmatched(recounted);
+    OutputSegment.findOutputs(
+        insertedSegments,
+        RoaringBitmap.andNot(unmatchedBefore, unmatchedAfter),
+        (sourceIndex, path, position) -> getRetractions.apply(path).add(position));
+
+    var replacements = retractOutputs(retractions, remover);
+    try {
+      insertRows(RoaringBitmap.andNot(unmatchedAfter, unmatchedBefore));
+    } finally {
+      Prefetcher.awaitCompletion(replacements);
+    }
+    Transfers.awaitResult(replacements).forEach(files -> files.forEach(edits::setAddedFiles));
+  }
+
+  private CompletableFuture<List<ImmutableMap<String, List<DataFile>>>> retractOutputs(
+      Map<String, RoaringBitmap> retractions, RowRemover remover) {
+    List<Removal> removals = new ArrayList<>();
+    retractions.forEach((path, positions) -> removals.add(edits.retractRows(path, positions)));
+    if (removals.stream().mapToLong(remover::getWeight).sum() <= execution.getMaxDriverWeight()) {
+      return CompletableFuture.supplyAsync(
+          () -> List.of(remover.removeRows(removals)), plan.engine().getExecutor());
+    }
+    List<SerializableSupplier<ImmutableMap<String, List<DataFile>>>> tasks = new ArrayList<>();
+    for (List<Removal> group : TaskAssignment.splitItems(removals, remover::getWeight, execution)) {
+      tasks.add(() -> remover.removeRows(group));
+    }
+    return CompletableFuture.completedFuture(execution.runTasks("Retracting rows", tasks));
+  }
+
+  private void insertRows(RoaringBitmap sourceIndexes) {
+    if (sourceIndexes.isEmpty()) {
+      return;
+    }
+    List<SerializableSupplier<RowBlock>> blocks = source.rows().distributeInserts(sourceIndexes);
+    if (blocks.size() == 1) {
+      addInserts(InsertTask.insertRows(plan, blocks.get(0).get()));
+      return;
+    }
+    SerializableSupplier<StatementPlan> sharedPlan = broadcastPlan.get();
+    List<SerializableSupplier<InsertTask.Result>> tasks = new ArrayList<>();
+    blocks.forEach(block -> tasks.add(() -> InsertTask.insertRows(sharedPlan.get(), block.get())));
+    execution.runTasks("Inserting rows", tasks).forEach(this::addInserts);
+  }
+
+  private void addInserts(InsertTask.Result result) {
+    edits.addOutputs(result.files());
+    insertedSegments.addAll(result.segments());
+  }
+}

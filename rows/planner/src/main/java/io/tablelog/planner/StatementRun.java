@@ -1,0 +1,193 @@
+package io.tablelog.planner;
+
+import com.google.common.base.Stopwatch;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Change;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.SchemaChangedException;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.engine.Selection;
+import io.tablelog.planner.engine.Source;
+import io.tablelog.planner.engine.Statement;
+import io.tablelog.planner.source.MaterializedSource;
+import io.tablelog.planner.task.StatementPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt at a statement. After each round it advances the read version over concurrent
+ * commits, and examines them in the next round, until the log accepts the commit. The log checks it
+ * like any other, so correctness does not depend on the delays that help it to finish.
+ */
+final class StatementRun {
+  private static final Logger LOG = LoggerFactory.getLogger(StatementRun.class);
+
+  private final Transaction transaction;
+  private final Statement statement;
+  private final RedoPolicy policy;
+  private final Snapshot firstSnapshot;
+  private final Predicate readPredicate;
+  private final BoundPredicate otherReads;
+  private final Backlog backlog;
+  private final FileEdits edits;
+  private final IncrementalResult result;
+  private final WriterDelays delays;
+
+  StatementRun(
+      Transaction transaction, Statement statement, MaterializedSource source, RedoPolicy policy) {
+    this.transaction = transaction;
+    this.statement = statement;
+    this.policy = policy;
+    firstSnapshot = transaction.getSnapshot();
+    readPredicate = Predicates.or(source.keyPredicate(), statement.getSelection().superset());
+    otherReads = statement.getOtherReads().bindToSchema(firstSnapshot.getDefinition().getSchema());
+    StatementPlan plan = createPlan(transaction, statement, source);
+    backlog = new Backlog(plan);
+    edits = new FileEdits(transaction);
+    result = new IncrementalResult(plan, statement.getExecution(), source, backlog, edits);
+    delays = new WriterDelays(transaction, readPredicate, policy);
+  }
+
+  private static StatementPlan createPlan(
+      Transaction transaction, Statement statement, MaterializedSource source) {
+    TableDefinition definition = transaction.getDefinition();
+    Schema schema = definition.getSchema();
+    Selection selection = statement.getSelection();
+    return new StatementPlan(
+        statement.getEngine(),
+        definition,
+        transaction.getFileAllocator(),
+        source.keyPredicate().bindToSchema(schema),
+        selection.superset().bindToSchema(schema),
+        selection.subset().bindToSchema(schema),
+        selection.deletesRows(),
+        statement.findSource().filter(Source::insertsRows).isPresent(),
+        hasLineage(transaction.getSnapshot()),
+        copiesOnWrite(transaction.getSnapshot()),
+        System.currentTimeMillis());
+  }
+
+  /**
+   * Runs rounds until the statement commits.
+   *
+   * @param batch null to commit without a batch id
+   * @throws CommitConflictException if the policy allows no further round
+   * @throws SchemaChangedException if the statement must be prepared for another definition
+   * @throws StaleSourceException if the statement must read its source again
+   */
+  JobResult runRounds(@Nullable BatchId batch) {
+    if (!otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
+      transaction.recordRead(statement.getOtherReads());
+    }
+    edits.addOutputs(statement.getAddedFiles());
+    backlog.addFiles(transaction.scanFiles(readPredicate));
+    delays.requestHolds();
+    runRound();
+    if (batch == null
+        && statement.skipsEmptyCommit()
+        && edits.isEmpty()
+        && transaction.getDefinition().equals(firstSnapshot.getDefinition())) {
+      return edits.createResult(new Committed(firstSnapshot.getVersion(), false), 1);
+    }
+    for (int passCount = 1; ; passCount++) {
+      boolean isLastPass = passCount >= policy.maxRoundCount();
+      if (isLastPass || !delays.isStillConverging()) {
+        try {
+          Committed committed =
+              batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
+          return edits.createResult(committed, result.getRoundCount());
+        } catch (CommitConflictException conflict) {
+          if (isLastPass) {
+            throw conflict;
+          }
+          delays.checkCanFinish(conflict);
+        }
+      }
+      if (passCount + 1 == policy.maxRoundCount()) {
+        delays.reserveLastRound();
+      }
+      catchUp();
+    }
+  }
+
+  private void catchUp() {
+    advanceReadVersion();
+    if (delays.reserveIfStarved(backlog)) {
+      advanceReadVersion();
+    }
+    if (backlog.isEmpty()) {
+      delays.recordRound(0, Duration.ZERO);
+      return;
+    }
+    if (!result.isNextRoundSmall()) {
+      delays.releaseEarlyHold();
+    }
+    runRound();
+  }
+
+  private void runRound() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    long weight = backlog.getWeight();
+    result.runRound();
+    delays.recordRound(weight, stopwatch.elapsed());
+    LOG.debug(
+        "Round {} examined weight={} at version {} in {}",
+        result.getRoundCount(),
+        weight,
+        transaction.getSnapshot().getVersion(),
+        stopwatch);
+    statement.reportRound(result.getRoundCount());
+  }
+
+  private void advanceReadVersion() {
+    List<Change> commits = transaction.advanceReadVersion();
+    if (!isPlanValid(transaction.getSnapshot())) {
+      throw new SchemaChangedException(transaction.getSnapshot().getVersion());
+    }
+    for (Change commit : commits) {
+      if ((commit.entry().kind() != HistoryEntry.Kind.COMPACTION || statement.dependsOnFileLayout())
+          && Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
+              .anyMatch(otherReads::mayMatch)) {
+        throw new StaleSourceException(
+            Predicates.or(readPredicate, statement.getOtherReads()), commit.entry().version());
+      }
+      backlog.addCommit(commit);
+    }
+  }
+
+  /** A change of properties is harmless, unless the statement's own commit alters the table. */
+  private boolean isPlanValid(Snapshot snapshot) {
+    TableDefinition first = firstSnapshot.getDefinition();
+    TableDefinition current = snapshot.getDefinition();
+    return hasLineage(snapshot) == hasLineage(firstSnapshot)
+        && copiesOnWrite(snapshot) == copiesOnWrite(firstSnapshot)
+        && current.getSchema().equals(first.getSchema())
+        && current.getPartitionFieldIds().equals(first.getPartitionFieldIds())
+        && (snapshot.getDefinitionVersion() == firstSnapshot.getDefinitionVersion()
+            || transaction.getDefinition().equals(current));
+  }
+
+  private static boolean hasLineage(Snapshot snapshot) {
+    return snapshot.getFormatVersion() >= 2;
+  }
+
+  private static boolean copiesOnWrite(Snapshot snapshot) {
+    return !hasLineage(snapshot)
+        || !TableProperties.allowsDeletionVectors(snapshot.getDefinition());
+  }
+}

@@ -1,0 +1,118 @@
+package io.tablelog.planner;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import java.time.Duration;
+
+/**
+ * Decides when a statement delays other writers, and when it gives up. A <em>hold</em> delays all
+ * conflicting commits during the last round. The table grants none while other statements' changes
+ * are unexamined, so a statement that keeps meeting them also reserves its turn among those.
+ */
+final class WriterDelays {
+  /** After a round this long, a commit would upload its file lists only to be refused. */
+  private static final Duration LONG_ROUND = Duration.ofSeconds(2);
+
+  /** Bounds the wait of a streaming merge behind a long statement. */
+  private static final Duration MAX_REWRITE_RESERVATION = Duration.ofSeconds(30);
+
+  private static final int RESERVED_ROUND_COUNT = 4;
+  private static final double MAX_SHRINKING_RATIO = 0.75;
+  private static final int MAX_RELEASED_HOLD_COUNT = 2;
+
+  /** Lost holds double in length, so this many reach any limit. */
+  private static final int MAX_LOST_HOLD_COUNT = 12;
+
+  private static final int MAX_OVERLONG_ROUND_COUNT = 3;
+
+  private final Transaction transaction;
+  private final Predicate predicate;
+  private final Duration maxHold;
+  private final Stopwatch clock = Stopwatch.createStarted();
+  private Duration reservationEnd = Duration.ZERO;
+  private Duration lastRoundDuration = Duration.ZERO;
+  private long lastRoundWeight = Long.MAX_VALUE;
+  private boolean hasShrunk;
+  private boolean hasOnlyAppends;
+  private int rewriteRoundCount;
+  private int releasedHoldCount;
+  private int overlongRoundCount;
+
+  WriterDelays(Transaction transaction, Predicate predicate, RedoPolicy policy) {
+    this.transaction = transaction;
+    this.predicate = predicate;
+    this.maxHold = policy.reservation();
+  }
+
+  void requestHolds() {
+    transaction.requestHold(maxHold);
+  }
+
+  void recordRound(long weight, Duration duration) {
+    hasShrunk = weight < MAX_SHRINKING_RATIO * lastRoundWeight;
+    lastRoundWeight = weight;
+    lastRoundDuration = duration;
+    boolean isOverlong = hasOnlyAppends && !hasShrunk && duration.compareTo(maxHold) > 0;
+    overlongRoundCount = isOverlong && !maxHold.isZero() ? overlongRoundCount + 1 : 0;
+  }
+
+  /** Returns whether the statement should catch up again before it tries to commit. */
+  boolean isStillConverging() {
+    return hasShrunk && lastRoundDuration.compareTo(LONG_ROUND) > 0 && !transaction.isHolding();
+  }
+
+  /**
+   * Returns whether it has reserved the statement's turn, after which the caller advances again.
+   */
+  boolean reserveIfStarved(Backlog backlog) {
+    hasOnlyAppends = !backlog.hasRewrites();
+    if (hasOnlyAppends || maxHold.isZero() || ++rewriteRoundCount < 2) {
+      return false;
+    }
+    boolean shrinksUnaided =
+        lastRoundDuration.compareTo(LONG_ROUND) > 0
+            && backlog.getWeight() < MAX_SHRINKING_RATIO * lastRoundWeight;
+    if (shrinksUnaided || clock.elapsed().compareTo(reservationEnd) < 0) {
+      return false;
+    }
+    Duration duration =
+        Comparators.max(
+            maxHold,
+            Comparators.min(
+                MAX_REWRITE_RESERVATION, lastRoundDuration.multipliedBy(RESERVED_ROUND_COUNT)));
+    reservationEnd = clock.elapsed().plus(duration);
+    transaction.reserveRewrites(predicate, duration);
+    return true;
+  }
+
+  /** Delays all conflicting commits for as long as allowed, since no other round will follow. */
+  void reserveLastRound() {
+    if (!maxHold.isZero()) {
+      transaction.releaseHold();
+      transaction.reserveRows(predicate, maxHold);
+    }
+  }
+
+  /** Ends a hold before a round on executors, unless the rounds have proved to get no smaller. */
+  void releaseEarlyHold() {
+    if (transaction.isHolding() && releasedHoldCount++ < MAX_RELEASED_HOLD_COUNT) {
+      transaction.releaseHold();
+    }
+  }
+
+  /** Throws {@code conflict}, with the reason, if no allowed hold is long enough for a round. */
+  void checkCanFinish(CommitConflictException conflict) {
+    if (overlongRoundCount >= MAX_OVERLONG_ROUND_COUNT
+        || transaction.getLostHoldCount() >= MAX_LOST_HOLD_COUNT) {
+      throw new CommitConflictException(
+          "The statement cannot catch up with other writers: its last round took %s ms, and it may delay them for %s ms. Set a longer reservation, give it more cores, or narrow its condition to fewer partitions. %s"
+              .formatted(lastRoundDuration.toMillis(), maxHold.toMillis(), conflict.getMessage()),
+          conflict.getConflictingVersion(),
+          conflict.getConflictingFiles());
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.tablelog.planner.source;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.ImmutableLongArray;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks up rows of a stored source in the driver. Streams can append more matching keys in a second
+ * than a store serves requests, so the runs are copied to the local disk if it has room.
+ */
+final class DriverCopy implements SourceLookup, AutoCloseable {
+  private static final int CONCURRENT_DOWNLOAD_COUNT = 16;
+
+  private final Buckets buckets;
+  private final ObjectStore tableStore;
+  private final Queue<RowBlock> fetchedBlocks = new ConcurrentLinkedQueue<>();
+  private @Nullable Path directory;
+  private @Nullable ObjectStore localStore;
+
+  DriverCopy(Buckets buckets, ObjectStore tableStore) {
+    this.buckets = buckets;
+    this.tableStore = tableStore;
+  }
+
+  void downloadRuns() {
+    List<SortedRun> runs = buckets.buckets().stream().map(Buckets.Bucket::run).toList();
+    if (new FileStores.StoredFile(tableStore, runs.get(0).getPath()).findLocalPath().isPresent()) {
+      return;
+    }
+    try {
+      directory = Files.createTempDirectory("tablelog-source-");
+      long byteCount = runs.stream().mapToLong(SortedRun::getByteCount).sum();
+      if (Files.getFileStore(directory).getUsableSpace() < 2 * byteCount) {
+        return;
+      }
+      for (List<SortedRun> batch : Lists.partition(runs, CONCURRENT_DOWNLOAD_COUNT)) {
+        List<CompletableFuture<Void>> downloads = new ArrayList<>();
+        for (SortedRun run : batch) {
+          Path target = directory.resolve(run.getPath());
+          Files.createDirectories(target.getParent());
+          downloads.add(tableStore.downloadFile(run.getPath(), target));
+        }
+        Transfers.awaitResult(
+            CompletableFuture.allOf(downloads.toArray(CompletableFuture<?>[]::new)));
+      }
+      localStore = ObjectStores.openStore(directory.toString(), Map.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot copy the source to directory=" + directory, e);
+    }
+  }
+
+  @Override
+  public boolean mayContain(long keyHash) {
+    return buckets.mayContain(keyHash);
+  }
+
+  @Override
+  public SourceIndex fetchRows(ImmutableLongArray keyHashes) {
+    RowBlock rows = buckets.readRows(localStore == null ? tableStore : localStore, keyHashes);
+    fetchedBlocks.add(rows);
+    return new SourceIndex(rows);
+  }
+
+  /** Returns those rows with {@code sourceIndexes} that have been fetched, by source index. */
+  RowBlock selectFetchedRows(RoaringBitmap sourceIndexes) {
+    RoaringBitmap missing = sourceIndexes.clone();
+    RowBlock selected = new RowBlock();
+    for (RowBlock rows : fetchedBlocks) {
+      for (int ordinal = 0; ordinal < rows.getRowCount(); ordinal++) {
+        if (missing.checkedRemove(rows.getSourceIndex(ordinal))) {
+          selected.copyRow(rows, ordinal, 0, rows.getSourceIndex(ordinal));
+        }
+      }
+    }
+    return selected.sortRows(selected::getSourceIndex);
+  }
+
+  void discardFetchedRows() {
+    fetchedBlocks.clear();
+  }
+
+  @Override
+  public void close() {
+    if (localStore != null) {
+      localStore.close();
+    }
+    if (directory != null) {
+      try {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      } catch (IOException e) {
+        // The statement may have committed, so this must not fail it.
+        LoggerFactory.getLogger(DriverCopy.class).warn("Cannot delete directory={}", directory, e);
+      }
+    }
+  }
+}

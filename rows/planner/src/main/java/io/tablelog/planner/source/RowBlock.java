@@ -1,0 +1,149 @@
+package io.tablelog.planner.source;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.Serializable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * A growable sequence of source rows in one array. Each record is a sort key, a key hash, the row's
+ * index in the source, and the row after its length. Stored runs have the same encoding.
+ */
+public final class RowBlock implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private static final int HASH_OFFSET = 4;
+  private static final int INDEX_OFFSET = 12;
+  private static final int LENGTH_OFFSET = 16;
+  private static final int HEADER_BYTE_COUNT = 20;
+  private static final int MAX_BYTE_COUNT = Integer.MAX_VALUE - 16;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] bytes;
+
+  /** Where each record starts, followed by where the last one ends. */
+  private int[] offsets = new int[16];
+
+  private int rowCount;
+
+  RowBlock() {
+    this(256);
+  }
+
+  RowBlock(int expectedByteCount) {
+    bytes = new byte[expectedByteCount];
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public int getSourceIndex(int ordinal) {
+    return (int) INTS.get(bytes, offsets[ordinal] + INDEX_OFFSET);
+  }
+
+  public byte[] getRow(int ordinal) {
+    return Arrays.copyOfRange(bytes, offsets[ordinal] + HEADER_BYTE_COUNT, offsets[ordinal + 1]);
+  }
+
+  int getByteCount() {
+    return offsets[rowCount];
+  }
+
+  int getOffset(int ordinal) {
+    return offsets[ordinal];
+  }
+
+  int getSortKey(int ordinal) {
+    return (int) INTS.get(bytes, offsets[ordinal]);
+  }
+
+  long getKeyHash(int ordinal) {
+    return (long) LONGS.get(bytes, offsets[ordinal] + HASH_OFFSET);
+  }
+
+  void addRow(int sortKey, long keyHash, int sourceIndex, byte[] row) {
+    int offset = allocateRecord(HEADER_BYTE_COUNT + row.length);
+    INTS.set(bytes, offset, sortKey);
+    LONGS.set(bytes, offset + HASH_OFFSET, keyHash);
+    INTS.set(bytes, offset + INDEX_OFFSET, sourceIndex);
+    INTS.set(bytes, offset + LENGTH_OFFSET, row.length);
+    System.arraycopy(row, 0, bytes, offset + HEADER_BYTE_COUNT, row.length);
+  }
+
+  /** Adds a record of {@code block} with another {@code sortKey} and {@code sourceIndex}. */
+  void copyRow(RowBlock block, int ordinal, int sortKey, int sourceIndex) {
+    int length = block.offsets[ordinal + 1] - block.offsets[ordinal];
+    int offset = allocateRecord(length);
+    System.arraycopy(block.bytes, block.offsets[ordinal], bytes, offset, length);
+    INTS.set(bytes, offset, sortKey);
+    INTS.set(bytes, offset + INDEX_OFFSET, sourceIndex);
+  }
+
+  /** Adds all records of {@code block}, with {@code firstIndex} added to their source indexes. */
+  void copyRows(RowBlock block, int firstIndex) {
+    for (int ordinal = 0; ordinal < block.rowCount; ordinal++) {
+      copyRow(
+          block, ordinal, block.getSortKey(ordinal), firstIndex + block.getSourceIndex(ordinal));
+    }
+  }
+
+  /** Adds those of the {@code encoded} records whose sort keys {@code filter} accepts. */
+  void addEncodedRows(byte[] encoded, IntPredicate filter) {
+    for (int start = 0; start < encoded.length; ) {
+      int length = HEADER_BYTE_COUNT + (int) INTS.get(encoded, start + LENGTH_OFFSET);
+      if (filter.test((int) INTS.get(encoded, start))) {
+        int offset = allocateRecord(length);
+        System.arraycopy(encoded, start, bytes, offset, length);
+      }
+      start += length;
+    }
+  }
+
+  /**
+   * Returns the records in the order of the sort keys that {@code sortKeys} gives their ordinals.
+   */
+  RowBlock sortRows(IntUnaryOperator sortKeys) {
+    long[] order = new long[rowCount];
+    Arrays.setAll(order, ordinal -> ((long) sortKeys.applyAsInt(ordinal) << 32) | ordinal);
+    Arrays.sort(order);
+    RowBlock sorted = new RowBlock(getByteCount());
+    for (long entry : order) {
+      sorted.copyRow(this, (int) entry, (int) (entry >> 32), getSourceIndex((int) entry));
+    }
+    return sorted;
+  }
+
+  /** Releases unused capacity, and returns the encoded records without copying them. */
+  @CanIgnoreReturnValue
+  byte[] trimBytes() {
+    if (bytes.length > getByteCount()) {
+      bytes = Arrays.copyOf(bytes, getByteCount());
+    }
+    return bytes;
+  }
+
+  private int allocateRecord(int length) {
+    int offset = offsets[rowCount];
+    long end = (long) offset + length;
+    if (end > bytes.length) {
+      checkArgument(
+          end <= MAX_BYTE_COUNT,
+          "The source rows for one key or one file exceed 2 GiB. Add an equality to the ON condition, or split the source.");
+      bytes = Arrays.copyOf(bytes, (int) Math.min(MAX_BYTE_COUNT, end + end / 2));
+    }
+    offsets = Ints.ensureCapacity(offsets, rowCount + 2, rowCount / 2);
+    offsets[++rowCount] = (int) end;
+    return offset;
+  }
+}

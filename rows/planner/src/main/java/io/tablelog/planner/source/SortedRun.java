@@ -1,0 +1,134 @@
+package io.tablelog.planner.source;
+
+import com.google.common.collect.Lists;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * A temporary object in the table's store that holds records by ascending sort key, and the index
+ * of its pages. Tasks exchange rows through runs. No commit refers to one, so cleanup deletes it.
+ */
+final class SortedRun implements Serializable {
+  /** The size from which a task stores the records that it has collected. */
+  static final int TARGET_BYTE_COUNT = 32 << 20;
+
+  private static final long serialVersionUID = 1;
+  private static final int PAGE_BYTE_COUNT = 8 << 10;
+  private static final int MAX_CONCURRENT_READ_COUNT = 64;
+
+  private final String path;
+  private final int[] firstKeys;
+  private final int[] lastKeys;
+
+  /** Where each page starts, followed by where the last one ends. */
+  private final int[] offsets;
+
+  /** The pages from {@code startPage} up to, and without, {@code endPage}. */
+  record PageRange(SortedRun run, int startPage, int endPage) {
+    private CompletableFuture<byte[]> fetchBytes(ObjectStore store) {
+      int start = run.offsets[startPage];
+      return startPage < endPage
+          ? store.getRange(run.path, start, run.offsets[endPage] - start)
+          : CompletableFuture.completedFuture(new byte[0]);
+    }
+  }
+
+  private SortedRun(String path, RowBlock sorted) {
+    List<Integer> starts = new ArrayList<>(List.of(0));
+    int pageOffset = 0;
+    for (int ordinal = 1; ordinal <= sorted.getRowCount(); ordinal++) {
+      if (ordinal == sorted.getRowCount()
+          || sorted.getOffset(ordinal) - pageOffset >= PAGE_BYTE_COUNT) {
+        starts.add(ordinal);
+        pageOffset = sorted.getOffset(ordinal);
+      }
+    }
+    this.path = path;
+    firstKeys = starts.stream().limit(starts.size() - 1L).mapToInt(sorted::getSortKey).toArray();
+    lastKeys = starts.stream().skip(1).mapToInt(end -> sorted.getSortKey(end - 1)).toArray();
+    offsets = starts.stream().mapToInt(sorted::getOffset).toArray();
+  }
+
+  static SortedRun writeRun(ObjectStore store, FileAllocator allocator, RowBlock rows) {
+    RowBlock sorted = rows.sortRows(rows::getSortKey);
+    String path = allocator.allocatePath().replace(".parquet", ".run");
+    Transfers.awaitResult(store.putObject(path, sorted.trimBytes()));
+    return new SortedRun(path, sorted);
+  }
+
+  /** Returns the records of {@code runs} whose sort keys are in {@code range}. */
+  static RowBlock readRange(ObjectStore store, List<SortedRun> runs, SortKeyRange range) {
+    return readPages(
+        store, runs.stream().map(run -> run.findPages(range)).toList(), range::containsKey);
+  }
+
+  static RowBlock readPages(ObjectStore store, List<PageRange> ranges, IntPredicate filter) {
+    RowBlock rows = new RowBlock();
+    fetchPages(store, ranges, (bytes, index) -> rows.addEncodedRows(bytes, filter));
+    return rows;
+  }
+
+  /** Passes the bytes and the index of each of {@code ranges} to {@code consumer}, in order. */
+  static void fetchPages(
+      ObjectStore store, List<PageRange> ranges, ObjIntConsumer<byte[]> consumer) {
+    int index = 0;
+    for (List<PageRange> batch : Lists.partition(ranges, MAX_CONCURRENT_READ_COUNT)) {
+      for (var read : batch.stream().map(range -> range.fetchBytes(store)).toList()) {
+        consumer.accept(Transfers.awaitResult(read), index++);
+      }
+    }
+  }
+
+  /** Splits all sort keys into ranges, each with about {@code byteCount} of {@code runs}. */
+  static List<SortKeyRange> splitKeys(List<SortedRun> runs, long byteCount) {
+    int[] keys = runs.stream().flatMapToInt(run -> Arrays.stream(run.lastKeys)).sorted().toArray();
+    int step = (int) Math.max(1, byteCount / PAGE_BYTE_COUNT);
+    List<SortKeyRange> ranges = new ArrayList<>();
+    long firstKey = Integer.MIN_VALUE;
+    for (int start = 0; start < keys.length; start += step) {
+      int lastKey = keys[Math.min(start + step, keys.length) - 1];
+      if (lastKey >= firstKey) {
+        ranges.add(new SortKeyRange((int) firstKey, lastKey));
+        firstKey = lastKey + 1L;
+      }
+    }
+    return ranges;
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  int getByteCount() {
+    return offsets[offsets.length - 1];
+  }
+
+  PageRange findPages(SortKeyRange range) {
+    return new PageRange(
+        this,
+        countLesser(lastKeys, range.firstKey()),
+        countLesser(firstKeys, range.lastKey() + 1L));
+  }
+
+  private static int countLesser(int[] sortedKeys, long key) {
+    int low = 0;
+    int high = sortedKeys.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sortedKeys[middle] < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

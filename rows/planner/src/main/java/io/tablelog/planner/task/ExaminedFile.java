@@ -1,0 +1,86 @@
+package io.tablelog.planner.task;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.Transfers;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A task's working state for one {@link FileChange}. */
+final class ExaminedFile {
+  final FileChange change;
+
+  /** The positions that the read version's vector deletes. */
+  final RoaringBitmap deleted;
+
+  /** Live rows that the statement has not examined. */
+  final RoaringBitmap appeared;
+
+  /** Rows with an action that are no longer live in this file. */
+  final RoaringBitmap vanished;
+
+  /** The actions, which still include those of {@link #vanished} rows. */
+  final RoaringBitmap changed;
+
+  final RoaringBitmap matched;
+  final List<OutputSegment> segments;
+
+  private final RoaringBitmap live;
+
+  private ExaminedFile(FileChange change, RoaringBitmap deletedBefore, RoaringBitmap deletedAfter) {
+    this.change = change;
+    deleted = deletedAfter;
+    live = getLivePositions(change.after(), deletedAfter);
+    appeared = RoaringBitmap.andNot(live, getLivePositions(change.before(), deletedBefore));
+    changed = change.actions().changed().toBitmap();
+    matched = change.actions().matched().toBitmap();
+    segments = new ArrayList<>(change.actions().segments());
+    vanished = RoaringBitmap.andNot(RoaringBitmap.or(changed, matched), live);
+  }
+
+  /** Reads the old and the new vectors of {@code changes}, with few requests. */
+  static List<ExaminedFile> readVectors(TableReader reader, List<FileChange> changes) {
+    List<DataFile> files =
+        changes.stream()
+            .flatMap(change -> Stream.of(change.before(), change.after()))
+            .filter(Objects::nonNull)
+            .toList();
+    Iterator<RoaringBitmap> vectors =
+        Transfers.awaitResult(reader.getVectorReader().readVectors(files)).iterator();
+    List<ExaminedFile> examined = new ArrayList<>();
+    for (FileChange change : changes) {
+      RoaringBitmap before = change.before() == null ? new RoaringBitmap() : vectors.next();
+      RoaringBitmap after = change.after() == null ? new RoaringBitmap() : vectors.next();
+      examined.add(new ExaminedFile(change, before, after));
+    }
+    return examined;
+  }
+
+  long getWeight() {
+    return change.getWeight();
+  }
+
+  /** Returns what the file must lose, if the statement changes one of its live rows. */
+  Optional<Removal> findRemoval() {
+    return RoaringBitmap.intersects(changed, live)
+        ? Optional.of(new Removal(change.getFile(), RoaringBitmap.or(deleted, changed)))
+        : Optional.empty();
+  }
+
+  FileActions getLiveActions() {
+    return new FileActions(
+        new PackedBitmap(RoaringBitmap.and(changed, live)),
+        new PackedBitmap(RoaringBitmap.and(matched, live)),
+        segments);
+  }
+
+  private static RoaringBitmap getLivePositions(@Nullable DataFile file, RoaringBitmap deleted) {
+    return file == null ? new RoaringBitmap() : TableReader.getLivePositions(file, deleted);
+  }
+}

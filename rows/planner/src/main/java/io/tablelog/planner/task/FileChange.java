@@ -1,0 +1,44 @@
+package io.tablelog.planner.task;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.core.file.DataFile;
+import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net change of one path since the statement examined it.
+ *
+ * @param before the file to which {@code actions} apply, or null if the statement has none for it
+ * @param after the file in the read version, or null if it has been removed
+ * @param moveVersion a version that moved rows between this file and others, or 0. A task that has
+ *     all of these files follows the rows instead of evaluating them again.
+ */
+public record FileChange(
+    @Nullable DataFile before, @Nullable DataFile after, FileActions actions, long moveVersion)
+    implements Serializable {
+  /** The bytes that a task could process in the time that it spends on opening one file. */
+  private static final int OPEN_WEIGHT = 64 << 10;
+
+  private static final int ROW_WEIGHT = 8;
+
+  /** Returns the cost of reading {@code file}, in bytes. */
+  static long weighFile(DataFile file) {
+    return OPEN_WEIGHT + file.getByteCount() + ROW_WEIGHT * file.getPhysicalRowCount();
+  }
+
+  /** Returns the estimated cost of processing this change, in bytes. */
+  public long getWeight() {
+    long weight = weighFile(getFile());
+    if (before == null || after == null) {
+      return weight;
+    }
+    // Each row that was deleted or restored may cost one page.
+    long rowCount = Math.abs(after.getLiveRowCount() - before.getLiveRowCount());
+    return Math.min(weight, OPEN_WEIGHT * (1 + rowCount));
+  }
+
+  public DataFile getFile() {
+    return after != null ? after : requireNonNull(before);
+  }
+}

@@ -1,0 +1,269 @@
+package io.tablelog.planner.task;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.planner.engine.Action;
+import io.tablelog.planner.engine.Prefetcher;
+import io.tablelog.planner.engine.TargetFile;
+import io.tablelog.planner.source.SourceLookup;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Brings a statement's actions on some target files up to date. A target row's action depends only
+ * on that row and on the source, so the task evaluates the rows that appeared, and takes back what
+ * it did for those that vanished. In the first round every row has appeared.
+ */
+public final class MatchTask implements AutoCloseable {
+  private static final int MAX_BUFFERED_MATCH_COUNT = 1 << 20;
+
+  private final StatementPlan plan;
+  private final SourceLookup source;
+  private final int prefetchCount;
+  private final TableReader reader;
+  private final List<ExaminedFile> files;
+  private final RowOutput output;
+
+  /**
+   * What the examined rows mean for the statement's other outputs.
+   *
+   * @param retractions by path, the positions of updated rows whose originals have vanished
+   */
+  public record Effects(
+      MatchCounts gained, MatchCounts lost, Map<String, RoaringBitmap> retractions)
+      implements Serializable {}
+
+  /**
+   * The files of a task.
+   *
+   * @param actions by path, for each file that has any
+   * @param replacements by path, what takes the place of each file that loses rows
+   * @param outputs the files with the updated rows
+   */
+  public record Writes(
+      Map<String, FileActions> actions,
+      Map<String, List<DataFile>> replacements,
+      List<DataFile> outputs)
+      implements Serializable {}
+
+  /** The results of both steps. */
+  public record Result(Effects effects, Writes writes) implements Serializable {}
+
+  /** A file's appeared rows, after all reads that can run ahead of their evaluation. */
+  private record PreparedRows(
+      RoaringBitmap selected,
+      RoaringBitmap deletedUnread,
+      MovedRows.Arrivals arrivals,
+      @Nullable OpenRows openRows) {}
+
+  private record OpenRows(JoinCursor cursor, RowIdCursor rowIds) {}
+
+  /** Creates a task that reads up to {@code prefetchCount} files at once. */
+  public MatchTask(
+      StatementPlan plan, SourceLookup source, List<FileChange> changes, int prefetchCount) {
+    this.plan = plan;
+    this.source = source;
+    this.prefetchCount = prefetchCount;
+    this.reader = plan.createReader();
+    this.files = ExaminedFile.readVectors(reader, changes);
+    this.output = new RowOutput(plan, true);
+  }
+
+  /** Evaluates the rows. Their files are complete only after {@link #finishWrites}. */
+  public Effects examineRows() {
+    MovedRows movedRows =
+        new MovedRows(
+            reader,
+            filterFiles(file -> file.change.moveVersion() != 0 && !file.vanished.isEmpty()));
+    List<ExaminedFile> grownFiles = filterFiles(file -> !file.appeared.isEmpty());
+    List<DataFile> selectableFiles =
+        grownFiles.stream()
+            .map(file -> file.change.getFile())
+            .filter(file -> plan.selectable().mayMatch(file) && !plan.deletesAllRows(file))
+            .toList();
+    if (!selectableFiles.isEmpty()) {
+      plan.engine().prepareSelection(selectableFiles);
+    }
+    MatchBuffer gained = new MatchBuffer();
+    processFiles(
+        grownFiles,
+        file -> prepareRows(file, movedRows),
+        (file, rows) -> {
+          movedRows.moveActions(rows.arrivals(), file);
+          evaluateRows(file, rows, gained);
+        });
+    return new Effects(gained.finishCounts(), countLostMatches(), findRetractions());
+  }
+
+  /** Stores the updated rows and the vectors or copies, concurrently. */
+  public Writes finishWrites(RowRemover remover) {
+    List<Removal> removals = files.stream().flatMap(file -> file.findRemoval().stream()).toList();
+    var replacements =
+        CompletableFuture.supplyAsync(
+            () -> remover.removeRows(removals), plan.engine().getExecutor());
+    List<DataFile> outputs = output.finishFiles();
+    Map<String, FileActions> actionsByPath = new HashMap<>();
+    for (ExaminedFile file : files) {
+      FileActions actions = file.getLiveActions();
+      if (!actions.isEmpty()) {
+        actionsByPath.put(file.change.getFile().getPhysicalPath(), actions);
+      }
+    }
+    return new Writes(actionsByPath, Transfers.awaitResult(replacements), outputs);
+  }
+
+  @Override
+  public void close() {
+    output.close();
+  }
+
+  private PreparedRows prepareRows(ExaminedFile file, MovedRows movedRows) {
+    DataFile dataFile = file.change.getFile();
+    if (plan.deletesAllRows(dataFile)) {
+      return new PreparedRows(file.appeared, file.appeared, MovedRows.Arrivals.createEmpty(), null);
+    }
+    TargetFile target = TargetFile.openFile(reader, dataFile);
+    KeyMatches keyMatches = KeyMatches.findMatches(plan, source, target, file.appeared);
+    RoaringBitmap selected =
+        plan.certainlySelected().mustMatch(dataFile)
+            ? file.appeared
+            : selectRows(target, file.appeared);
+    RoaringBitmap candidates = keyMatches.toBitmap();
+    RoaringBitmap affected = RoaringBitmap.or(candidates, selected);
+    MovedRows.Arrivals arrivals =
+        file.change.moveVersion() == 0
+            ? MovedRows.Arrivals.createEmpty()
+            : movedRows.findArrivals(target, affected);
+    affected.andNot(arrivals.positions());
+    RoaringBitmap evaluated =
+        plan.deletesSelectedRows() ? RoaringBitmap.and(affected, candidates) : affected;
+    return new PreparedRows(
+        selected,
+        RoaringBitmap.andNot(affected, evaluated),
+        arrivals,
+        evaluated.isEmpty()
+            ? null
+            : new OpenRows(
+                new JoinCursor(plan.engine(), target, evaluated, keyMatches),
+                new RowIdCursor(target, evaluated)));
+  }
+
+  private RoaringBitmap selectRows(TargetFile target, RoaringBitmap positions) {
+    RoaringBitmap scanned = target.prunePositions(positions, plan.selectable());
+    return scanned.isEmpty() ? scanned : plan.engine().selectRows(target, scanned);
+  }
+
+  private void evaluateRows(ExaminedFile file, PreparedRows rows, MatchBuffer gained) {
+    file.changed.or(rows.deletedUnread());
+    OpenRows openRows = rows.openRows();
+    if (openRows == null) {
+      return;
+    }
+    output.startOrigins(file.segments);
+    for (JoinCursor cursor = openRows.cursor(); cursor.advanceRow(gained); ) {
+      int position = cursor.getPosition();
+      if (cursor.isMatched() && plan.insertsRows()) {
+        file.matched.add(position);
+      }
+      Action action =
+          cursor.isMatched() || rows.selected().contains(position)
+              ? cursor.evaluateClauses(output.getBatch())
+              : Action.NONE;
+      if (action != Action.NONE) {
+        file.changed.add(position);
+      }
+      if (action == Action.UPDATE) {
+        output.finishRow(position, openRows.rowIds().readRowId(position));
+      }
+    }
+  }
+
+  /** Joins the vanished rows again, which spares the driver a source index for each match. */
+  private MatchCounts countLostMatches() {
+    MatchBuffer lost = new MatchBuffer();
+    processFiles(
+        filterFiles(file -> RoaringBitmap.intersects(file.vanished, file.matched)),
+        file -> {
+          TargetFile target = TargetFile.openFile(reader, file.change.getFile());
+          RoaringBitmap positions = RoaringBitmap.and(file.vanished, file.matched);
+          return new JoinCursor(
+              plan.engine(),
+              target,
+              positions,
+              KeyMatches.findMatches(plan, source, target, positions));
+        },
+        (file, cursor) -> {
+          while (cursor.advanceRow(lost)) {
+            checkState(
+                cursor.isMatched(), "The ON condition gave different results for the same rows");
+          }
+        });
+    return lost.finishCounts();
+  }
+
+  private Map<String, RoaringBitmap> findRetractions() {
+    Map<String, RoaringBitmap> retractions = new HashMap<>();
+    for (ExaminedFile file : files) {
+      OutputSegment.findOutputs(
+          file.segments,
+          file.vanished,
+          (origin, path, position) ->
+              retractions.computeIfAbsent(path, unused -> new RoaringBitmap()).add(position));
+    }
+    return retractions;
+  }
+
+  private List<ExaminedFile> filterFiles(java.util.function.Predicate<ExaminedFile> filter) {
+    return files.stream().filter(filter).toList();
+  }
+
+  private <T> void processFiles(
+      List<ExaminedFile> inputs,
+      Function<ExaminedFile, T> prepare,
+      BiConsumer<ExaminedFile, T> consume) {
+    try (var prefetcher =
+        new Prefetcher<>(
+            plan.engine().getExecutor(), inputs, prefetchCount, ExaminedFile::getWeight, prepare)) {
+      inputs.forEach(file -> consume.accept(file, prefetcher.takeNext()));
+    }
+  }
+
+  /** Collects source indexes, because bitmaps are built much faster from sorted ones. */
+  private final class MatchBuffer implements IntConsumer {
+    private final MatchCounts counts = new MatchCounts();
+    private int[] sourceIndexes = {};
+    private int count;
+
+    @Override
+    public void accept(int sourceIndex) {
+      if (plan.insertsRows()) {
+        sourceIndexes = Ints.ensureCapacity(sourceIndexes, count + 1, count);
+        sourceIndexes[count++] = sourceIndex;
+        if (count == MAX_BUFFERED_MATCH_COUNT) {
+          finishCounts();
+        }
+      }
+    }
+
+    @CanIgnoreReturnValue
+    MatchCounts finishCounts() {
+      counts.addMatches(Arrays.copyOf(sourceIndexes, count));
+      count = 0;
+      return counts;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.tablelog.planner.task;
+
+import io.tablelog.client.FileAllocator;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.copy.FileCopier;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.planner.engine.RowEngine;
+import java.io.Serializable;
+
+/**
+ * What every task of one statement knows.
+ *
+ * @param matchable matches every target row that a source row can match
+ * @param selectable matches every row that {@link RowEngine#selectRows} can return
+ * @param certainlySelected matches only rows that it returns
+ * @param insertsRows whether matches must be counted
+ * @param hasLineage whether the table's rows have ids
+ * @param copiesOnWrite whether the table allows no deletion vector
+ * @param startTimeMs the time that vectors record for the statement's deletions
+ */
+public record StatementPlan(
+    RowEngine engine,
+    TableDefinition definition,
+    FileAllocator allocator,
+    BoundPredicate matchable,
+    BoundPredicate selectable,
+    BoundPredicate certainlySelected,
+    boolean deletesSelectedRows,
+    boolean insertsRows,
+    boolean hasLineage,
+    boolean copiesOnWrite,
+    long startTimeMs)
+    implements Serializable {
+
+  /** Returns whether a row of {@code file} can affect the statement's result. */
+  public boolean mayDependOn(DataFile file) {
+    return matchable.mayMatch(file) || selectable.mayMatch(file);
+  }
+
+  /** Returns whether the statistics of {@code file} show that it can be removed unread. */
+  boolean deletesAllRows(DataFile file) {
+    return deletesSelectedRows && certainlySelected.mustMatch(file) && !matchable.mayMatch(file);
+  }
+
+  TableReader createReader() {
+    return new TableReader(definition, engine.getTableStore(), engine.getFileStores());
+  }
+
+  FileCopier createCopier() {
+    return new FileCopier(
+        createReader(),
+        engine.getTableStore(),
+        allocator::allocatePath,
+        engine.getWriterOptions().withLineage(hasLineage));
+  }
+
+  TableWriter createWriter(boolean keepsRowIds) {
+    return new TableWriter(
+        definition,
+        engine.getTableStore(),
+        allocator::allocatePath,
+        engine.getWriterOptions().withLineage(keepsRowIds && hasLineage));
+  }
+}

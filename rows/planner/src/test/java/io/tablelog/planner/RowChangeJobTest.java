@@ -1,0 +1,256 @@
+package io.tablelog.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableProperties;
+import io.tablelog.jobs.Job;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.engine.Execution;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RowChangeJobTest {
+  private static final Execution EXECUTION = new SerializingExecution(2, 1 << 20, 1 << 24);
+  private static final RedoPolicy NO_DELAYS = RedoPolicy.DEFAULT.withReservation(Duration.ZERO);
+
+  private final TestTable table = new TestTable(true, true);
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void choosesBetweenVectorAndRewriteByTheShareOfDeletedRows() {
+    table.appendRows(createRows(0, 100));
+    String path = scanFiles().get(0).getPhysicalPath();
+    commitMerge(Merge.createUpsert(createRows(0, 30)), () -> {});
+    assertThat(scanFiles())
+        .filteredOn(file -> file.getPhysicalPath().equals(path))
+        .extracting(DataFile::getDeletedRowCount)
+        .containsExactly(30L);
+
+    commitMerge(Merge.createUpsert(createRows(30, 60)), () -> {});
+    assertThat(scanFiles())
+        .extracting(DataFile::getPhysicalRowCount)
+        .containsExactlyInAnyOrder(30L, 30L, 40L);
+  }
+
+  @Test
+  void retractsOnlyTheInsertWhoseKeyWasAppended() {
+    table.appendRows(createRows(1000, 1001));
+    commitMerge(Merge.createUpsert(createRows(0, 100)), () -> table.appendRows(createRows(7, 8)));
+    assertThat(scanFiles())
+        .filteredOn(file -> file.getPhysicalRowCount() == 100)
+        .extracting(DataFile::getDeletedRowCount)
+        .containsExactly(1L);
+  }
+
+  @Test
+  void keepsItsOutputsWhenCompactionMovesTheRows() {
+    table.appendRows(createRows(0, 100));
+    table.appendRows(createRows(100, 200));
+    commitMerge(
+        Merge.createUpsert(createRows(90, 110)),
+        () -> {
+          table.compactFiles(new Random(1), 1);
+          table.compactFiles(new Random(2), 1);
+        });
+    // Names ascend, so the updated rows are those that the first round wrote.
+    assertThat(
+            scanFiles().stream()
+                .sorted(
+                    Comparator.comparing(file -> Path.of(file.getPhysicalPath()).getFileName())))
+        .extracting(DataFile::getLiveRowCount)
+        .containsExactly(20L, 180L);
+  }
+
+  @Test
+  void readsNoFileBetweenTheSourcesKeys() {
+    table.appendRows(createRows(50_000, 50_010));
+    List<String> paths = scanFiles().get(0).listObjectPaths();
+    table.getTable().getObjectStore().deleteObjects(paths).join();
+    Merge merge =
+        Merge.createUpsert(
+            Stream.concat(createRows(0, 9000).stream(), createRows(90_000, 99_000).stream())
+                .toList());
+    JobResult result =
+        createJob(merge, NO_DELAYS, round -> table.appendRows(createRows(60_000, 60_001)))
+            .commitWithoutBatchId();
+    assertThat(result.roundCount()).isEqualTo(1);
+    assertThat(result.added().rowCount()).isEqualTo(18_000);
+  }
+
+  @Test
+  void preparesNothingForACommittedBatch() {
+    BatchId batch = BatchId.of("merges", 1);
+    long version =
+        createJob(Merge.createUpsert(createRows(0, 3)), NO_DELAYS, round -> {})
+            .commitBatch(batch)
+            .version();
+    JobResult rerun =
+        new RowChangeJob(
+                table.getTable(),
+                "merge",
+                NO_DELAYS,
+                transaction -> {
+                  throw new AssertionError("The statement was prepared");
+                })
+            .commitBatch(batch);
+    assertThat(rerun.duplicate()).isTrue();
+    assertThat(rerun.version()).isEqualTo(version);
+  }
+
+  @Test
+  void stopsAfterTheAllowedRounds() {
+    Job job =
+        createJob(
+            Merge.createUpsert(createRows(0, 3)),
+            NO_DELAYS.withMaxRoundCount(3),
+            round -> table.appendRows(createRows(0, 1)));
+    assertThatThrownBy(job::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    assertThat(table.getTable().getSnapshot().getRowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void namesTheRemedyWhenItsOwnSourceKeepsChanging() {
+    MergeEngine engine = table.createEngine(Merge.createUpsert(createRows(0, 3)), -1, 1000, true);
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            NO_DELAYS,
+            transaction ->
+                new MergeStatement(
+                    engine,
+                    EXECUTION,
+                    Predicates.alwaysTrue(),
+                    round -> table.appendRows(createRows(9, 10))));
+    assertThatThrownBy(job::commitWithoutBatchId)
+        .isInstanceOf(CommitConflictException.class)
+        .hasMessageContaining("another table");
+  }
+
+  @Test
+  void writesNoVectorAfterTheTableForbidsThem() {
+    table.appendRows(createRows(0, 100));
+    commitMerge(
+        Merge.createUpsert(createRows(0, 3)),
+        () -> {
+          table
+              .getTable()
+              .alterTable(SchemaChange.setProperty(TableProperties.DELETION_VECTORS, "false"));
+          table.appendRows(createRows(0, 100));
+        });
+    assertThat(table.getTable().getSnapshot().getDeletedRowCount()).isZero();
+  }
+
+  @Test
+  void finishesASlowMergeBesideAppendsCompactionAndOtherMerges() {
+    table.appendRows(createRows(0, 100));
+    Map<Long, Merge> mergesByVersion = new ConcurrentHashMap<>();
+    BiConsumer<Merge, IntConsumer> commit =
+        (merge, listener) ->
+            mergesByVersion.put(
+                createJob(merge, RedoPolicy.DEFAULT, listener).commitWithoutBatchId().version(),
+                merge);
+    Random random = new Random(1);
+    Supplier<List<Row>> drawRows =
+        () ->
+            createRows(0, 100).stream()
+                .filter(row -> row.value() == 0 || random.nextInt(50) == 0)
+                .toList();
+    Runnable shortMerge = () -> commit.accept(Merge.createUpsert(drawRows.get()), round -> {});
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<CompletableFuture<Void>> writers =
+        Stream.of(
+                () -> table.appendRows(drawRows.get()),
+                () -> tryCompaction(random),
+                shortMerge,
+                shortMerge)
+            .map(writer -> repeatUntil(stopped, writer))
+            .toList();
+    try {
+      // Each round lasts for several commits of every other writer.
+      commit.accept(
+          Merge.createUpsert(createRows(0, 150)),
+          round -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200)));
+    } finally {
+      stopped.set(true);
+      writers.forEach(CompletableFuture::join);
+    }
+    mergesByVersion.forEach((version, merge) -> table.checkSerialResult(merge, version));
+  }
+
+  private void tryCompaction(Random random) {
+    try {
+      table.compactFiles(random, 0.5);
+    } catch (CommitConflictException expected) {
+      // This compaction does not follow rows, and gives up.
+    }
+  }
+
+  private static CompletableFuture<Void> repeatUntil(AtomicBoolean stopped, Runnable operation) {
+    return CompletableFuture.runAsync(
+        () -> {
+          while (!stopped.get()) {
+            operation.run();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(30));
+          }
+        },
+        task -> new Thread(task).start());
+  }
+
+  /** Commits {@code merge}, with {@code concurrentCommits} after its first round, and checks it. */
+  private void commitMerge(Merge merge, Runnable concurrentCommits) {
+    AtomicBoolean started = new AtomicBoolean();
+    IntConsumer listener =
+        round -> {
+          if (!started.getAndSet(true)) {
+            concurrentCommits.run();
+          }
+        };
+    table.checkSerialResult(
+        merge, createJob(merge, NO_DELAYS, listener).commitWithoutBatchId().version());
+  }
+
+  private Job createJob(Merge merge, RedoPolicy policy, IntConsumer roundListener) {
+    MergeEngine engine = table.createEngine(merge, -1, Integer.MAX_VALUE, false);
+    return new RowChangeJob(
+        table.getTable(),
+        "merge",
+        policy,
+        transaction ->
+            new MergeStatement(engine, EXECUTION, Predicates.alwaysFalse(), roundListener));
+  }
+
+  private List<DataFile> scanFiles() {
+    return table.getTable().getSnapshot().scanFiles(Predicates.alwaysTrue());
+  }
+
+  private static List<Row> createRows(long firstKey, long endKey) {
+    return LongStream.range(firstKey, endKey).mapToObj(key -> new Row(key, 0, key)).toList();
+  }
+}

@@ -1,0 +1,58 @@
+package io.tablelog.planner;
+
+import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.engine.SerializableSupplier;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * Runs tasks in turn on the caller's thread. Like a cluster, it serializes them and repeats one.
+ */
+record SerializingExecution(int parallelism, long maxBroadcastByteCount, long maxDriverWeight)
+    implements Execution {
+  @Override
+  public int getParallelism() {
+    return parallelism;
+  }
+
+  @Override
+  public long getMaxBroadcastByteCount() {
+    return maxBroadcastByteCount;
+  }
+
+  @Override
+  public long getMaxDriverWeight() {
+    return maxDriverWeight;
+  }
+
+  @Override
+  public <T extends Serializable> SerializableSupplier<T> broadcastValue(T value) {
+    T copy = copyObject(value);
+    return () -> copy;
+  }
+
+  @Override
+  public <T extends Serializable> List<T> runTasks(
+      String description, List<SerializableSupplier<T>> tasks) {
+    var unused = copyObject(tasks.get(0)).get();
+    return tasks.stream().map(task -> copyObject(copyObject(task).get())).toList();
+  }
+
+  @SuppressWarnings({"unchecked", "BanSerializableRead"})
+  private static <T extends Serializable> T copyObject(T value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
+        output.writeObject(value);
+      }
+      return (T) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+    } catch (IOException | ClassNotFoundException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
