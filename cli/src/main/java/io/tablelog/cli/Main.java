@@ -17,6 +17,7 @@ import io.tablelog.cli.rows.ImportCommand;
 import io.tablelog.cli.rows.MergeCommand;
 import io.tablelog.cli.rows.OverwriteCommand;
 import io.tablelog.cli.rows.QueryCommand;
+import io.tablelog.cli.rows.UpdateCommand;
 import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.ChangesCommand;
@@ -84,6 +85,7 @@ public final class Main implements Invocation {
           CreateCommand.class,
           AppendCommand.class,
           MergeCommand.class,
+          UpdateCommand.class,
           DeleteCommand.class,
           OverwriteCommand.class,
           ImportCommand.class,

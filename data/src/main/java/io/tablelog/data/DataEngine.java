@@ -9,11 +9,11 @@ import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.change.RowChanges;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.job.AppendJob;
-import io.tablelog.data.job.RewriteJob;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.query.QueryRunner;
 import io.tablelog.data.sql.Condition;
@@ -86,7 +86,7 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job mergeRows(Table table, RowSource source, List<String> keyColumns, RedoPolicy policy) {
-    return RewriteJob.createMerge(database, table, source, keyColumns, policy);
+    return new RowChanges(database, table, policy).createMerge(source, keyColumns);
   }
 
   /** Deletes the rows for which the SQL {@code condition} is true. */
@@ -95,7 +95,22 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job deleteRows(Table table, String condition, RedoPolicy policy) {
-    return RewriteJob.createDelete(database, table, condition, policy);
+    return new RowChanges(database, table, policy).createDelete(condition);
+  }
+
+  /**
+   * Changes the rows for which the SQL {@code condition} is true.
+   *
+   * @param assignments by column name, a SQL expression over the row's old values, which is cast to
+   *     the column's type
+   */
+  public Job updateRows(Table table, Map<String, String> assignments, String condition) {
+    return updateRows(table, assignments, condition, RedoPolicy.DEFAULT);
+  }
+
+  public Job updateRows(
+      Table table, Map<String, String> assignments, String condition, RedoPolicy policy) {
+    return new RowChanges(database, table, policy).createUpdate(assignments, condition);
   }
 
   /**
@@ -106,7 +121,7 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job overwriteRows(Table table, RowSource source, String condition, RedoPolicy policy) {
-    return RewriteJob.createOverwrite(database, table, source, condition, policy);
+    return new RowChanges(database, table, policy).createOverwrite(source, condition);
   }
 
   /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */

@@ -12,6 +12,7 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -55,7 +56,7 @@ record RandomOperation(Function<Table, Job> jobFactory, String referenceSql) {
     String insert = "INSERT INTO t BY NAME " + values;
     RedoPolicy policy = RedoPolicy.DEFAULT.withReservation(Duration.ofSeconds(random.nextInt(2)));
     String range = "id BETWEEN " + firstKey + " AND " + lastKey;
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
       case 0, 1, 2 -> new RandomOperation(table -> engine.appendRows(table, source), insert);
       case 3, 4, 5 -> {
         boolean byTag = random.nextBoolean() && fields.contains(schema.getField("tag"));
@@ -80,6 +81,12 @@ record RandomOperation(Function<Table, Job> jobFactory, String referenceSql) {
         yield new RandomOperation(
             table -> engine.deleteRows(table, condition, policy), formatDelete(condition));
       }
+      case 7 ->
+          new RandomOperation(
+              table ->
+                  engine.updateRows(
+                      table, Map.of("id", "id + 1", "tag", "nullif('b', tag)"), range, policy),
+              "UPDATE t SET f1 = f1 + 1, f2 = nullif('b', f2) WHERE " + range.replace("id", "f1"));
       default ->
           new RandomOperation(
               table -> engine.overwriteRows(table, source, range, policy),

@@ -11,7 +11,7 @@ final class RedoOptions {
       order = 70,
       paramLabel = "DURATION",
       description =
-          "After a conflict, delay conflicting writers for at most this long, such as 10s, so that the job finishes beside a busy stream.")
+          "The longest delay that the job's last round may impose on conflicting writers (default: 10s). With 0s it never delays them.")
   private Duration reservation = RedoPolicy.DEFAULT.reservation();
 
   @Option(

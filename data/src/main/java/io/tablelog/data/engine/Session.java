@@ -40,6 +40,11 @@ public final class Session implements AutoCloseable {
     return database;
   }
 
+  /** Returns the directory that is deleted when this session closes. */
+  public Path getDirectory() {
+    return directory;
+  }
+
   /** Creates a directory that is deleted, at the latest, when this session closes. */
   public Path createDirectory() {
     return Database.createDirectory(directory, "");

@@ -156,7 +156,7 @@ public final class DataFileWriter {
                 : ", ORDER_BY (" + Sql.joinItems(sortColumns, Sql::quoteName) + ")");
   }
 
-  private static String formatFieldIds(List<Field> fields) {
+  public static String formatFieldIds(List<Field> fields) {
     return Sql.joinItems(
         fields,
         field ->

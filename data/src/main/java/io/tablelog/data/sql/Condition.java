@@ -21,8 +21,9 @@ import java.util.function.Function;
  * @param sql the condition, safe to embed as an expression
  * @param superset matches at least the rows that the condition matches
  * @param subset matches only rows that the condition matches
+ * @param columns includes every column that the condition reads
  */
-public record Condition(String sql, Predicate superset, Predicate subset) {
+public record Condition(String sql, Predicate superset, Predicate subset, List<Field> columns) {
   /**
    * Parses and type-checks {@code text}.
    *
@@ -55,11 +56,12 @@ public record Condition(String sql, Predicate superset, Predicate subset) {
         new ConditionTranslator(constants, resolver, Predicates.alwaysTrue())
             .translateCondition(tree),
         new ConditionTranslator(constants, resolver, Predicates.alwaysFalse())
-            .translateCondition(tree));
+            .translateCondition(tree),
+        new ColumnUsage(tree).findUsedColumns(schema));
   }
 
   /** A job evaluates the condition twice for a row, beside columns that the table does not have. */
-  private static void checkDependsOnlyOnRow(Session session, JsonNode node, boolean inSubquery) {
+  static void checkDependsOnlyOnRow(Session session, JsonNode node, boolean inSubquery) {
     checkArgument(
         inSubquery || !node.path("class").asText().equals("STAR"),
         "A condition cannot use * or COLUMNS(...); name each column");

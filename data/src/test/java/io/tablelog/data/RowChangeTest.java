@@ -15,18 +15,16 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
-import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
-import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -34,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RewriteTest extends WarehouseTest {
+class RowChangeTest extends WarehouseTest {
   private static final List<String> KEY = List.of("id");
 
   private Table createFilledTable() {
@@ -49,14 +47,14 @@ class RewriteTest extends WarehouseTest {
     return table;
   }
 
-  /** Runs one of {@code actions} at the start of each round of the job on this thread. */
+  /** Runs one of {@code actions} at the end of each round of the job on this thread. */
   private void interleaveActions(Runnable... actions) {
     Iterator<Runnable> remaining = List.of(actions).iterator();
     Thread jobThread = Thread.currentThread();
     progress =
         (phase, completedCount, totalCount) -> {
           if (Thread.currentThread() == jobThread
-              && phase.equals("Rewriting files")
+              && phase.equals("Finishing rounds")
               && remaining.hasNext()) {
             CompletableFuture.runAsync(remaining.next()).join();
           }
@@ -130,6 +128,60 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
+  void updatesFromTheOldValuesOfLiveRows() {
+    Table table = createTable("id int not null, tag string, v int, xs list<int>", "tag");
+    appendRows(
+        table,
+        createRow(1, "a", 10, null),
+        createRow(2, "a", 20, List.of(2)),
+        createRow(3, "a", 30, null),
+        createRow(4, "a", Integer.MAX_VALUE, null));
+    engine.deleteRows(table, "id = 4").commitWithoutBatchId();
+    engine
+        .updateRows(
+            table, Map.of("id", "v + 1", "V", "id", "tag", "tag || id -- comment"), "id > 1")
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1|a|10|NULL", "21|a2|2|[2]", "31|a3|3|NULL");
+    engine.updateRows(table, Map.of("xs", "[v, NULL]"), "true").commitWithoutBatchId();
+    assertThatThrownBy(engine.updateRows(table, Map.of("id", "NULL"), "true")::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("id");
+    assertThat(readTable())
+        .containsExactly("1|a|10|[10, NULL]", "21|a2|2|[2, NULL]", "31|a3|3|[3, NULL]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "missing",
+        "1) + (2",
+        "1, 2",
+        "sum(v)",
+        "row_number() OVER ()",
+        "unnest([1, 2])",
+        "random()",
+        "'x'"
+      })
+  void rejectsInvalidAssignment(String expression) {
+    Job job = engine.updateRows(createFilledTable(), Map.of("v", expression), "true");
+    assertThatThrownBy(job::commitWithoutBatchId).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void mergesNestedValues() {
+    Table table = createTable("id int, s struct<a double, m map<string, list<int>>>");
+    appendRows(table, createRow(1, null));
+    Map<String, Object> value = Map.of("a", -0.0, "m", Map.of("k", createRow(1, null)));
+    engine
+        .mergeRows(
+            table, createSource(createRow(1, value), createRow(2, Map.of("m", Map.of()))), KEY)
+        .commitWithoutBatchId();
+    assertThat(readTable())
+        .containsExactly("1|{'a': -0.0, 'm': {k=[1, NULL]}}", "2|{'a': NULL, 'm': {}}");
+  }
+
+  @Test
   void rejectsTwoSourceRowsForOneKey() {
     Job job =
         engine.mergeRows(
@@ -175,7 +227,7 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
-  void rewritesLargeFilesOfSeveralPartitions() throws Exception {
+  void changesLargeFilesOfSeveralPartitions() throws Exception {
     Table table = createTable("id bigint, tag bigint, payload string", "tag");
     appendFile(
         table,
@@ -192,8 +244,8 @@ class RewriteTest extends WarehouseTest {
             queryRows("SELECT id, payload FROM t WHERE (tag = 0 OR tag = 2) AND id < 4 ORDER BY 1"))
         .containsExactly(List.of(0L, "kept"), List.of(1L, "moved"));
     assertThat(listFiles(table))
-        .extracting(DataFile::getRowCount)
-        .containsExactly(599_999L, 599_998L, 1L);
+        .extracting(DataFile::getLiveRowCount)
+        .containsExactlyInAnyOrder(599_998L, 599_998L, 1L, 1L);
   }
 
   @Test
@@ -279,21 +331,16 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
-  void reusesOutputsWhoseInputsAreUnchanged() {
+  void readsOnlyNewFilesInLaterRounds() {
     Table table = createFilledTable();
-    interleaveActions(() -> appendRows(table, createRow(1, "z", 0)));
-    ProgressListener interleaving = progress;
-    List<Long> processedCounts = new ArrayList<>();
-    progress =
-        (phase, completedCount, totalCount) -> {
-          if (phase.equals("Rewriting files")) {
-            processedCounts.add(totalCount);
-          }
-          interleaving.reportProgress(phase, completedCount, totalCount);
-        };
+    List<String> oldPaths = listFiles(table).stream().map(DataFile::getPath).toList();
+    interleaveActions(
+        () -> {
+          appendRows(table, createRow(1, "z", 0));
+          table.getObjectStore().deleteObjects(oldPaths).join();
+        });
     engine.deleteRows(table, "id % 2 = 1").commitWithoutBatchId();
-    assertThat(processedCounts).containsExactly(3L, 1L);
-    assertThat(readTable()).containsExactly("100|a|0", "2|a|0", "NULL|b|NULL");
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(3);
   }
 
   @Test
@@ -346,22 +393,11 @@ class RewriteTest extends WarehouseTest {
   }
 
   @Test
-  void compactionAvoidsPartitionsOfRunningJob() {
+  void finishesBesideCompactionOfTheSameFiles() {
     Table table = createFilledTable();
-    appendRows(table, createRow(9, "b", 0));
     Compactor compactor = engine.createCompactor(table, CompactionOptions.DEFAULT);
-    interleaveActions(
-        () ->
-            assertThat(compactor.runPass())
-                .extracting(r -> r.removed().rowCount(), CompactionResult::deferredPartitionCount)
-                .containsExactly(3L, 1));
-    assertThat(
-            engine
-                .mergeRows(table, createSource(createRow(1, "a", 9)), List.of("id", "tag"))
-                .commitWithoutBatchId()
-                .roundCount())
-        .isEqualTo(1);
-    assertThat(compactor.runPass().commitCount()).isEqualTo(1);
-    assertThat(listFiles(table)).hasSize(2);
+    interleaveActions(() -> assertThat(compactor.runPass().removed().rowCount()).isEqualTo(3));
+    engine.mergeRows(table, createSource(createRow(1, "a", 9)), KEY).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("100|a|0", "1|a|9", "2|a|0", "3|b|0", "NULL|b|NULL");
   }
 }
