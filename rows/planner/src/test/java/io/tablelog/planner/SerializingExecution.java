@@ -1,5 +1,6 @@
 package io.tablelog.planner;
 
+import io.tablelog.client.FileAllocator;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.SerializableSupplier;
 import java.io.ByteArrayInputStream;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -43,14 +46,39 @@ record SerializingExecution(int parallelism, long maxBroadcastByteCount, long ma
     return tasks.stream().map(task -> copyObject(copyObject(task).get())).toList();
   }
 
+  /** Keeps the file allocator, because a copy would draw random names. */
   @SuppressWarnings({"unchecked", "BanSerializableRead"})
   private static <T extends Serializable> T copyObject(T value) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Deque<Object> allocators = new ArrayDeque<>();
     try {
-      try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
+      try (ObjectOutputStream output =
+          new ObjectOutputStream(bytes) {
+            {
+              enableReplaceObject(true);
+            }
+
+            @Override
+            protected Object replaceObject(Object object) {
+              if (object instanceof FileAllocator) {
+                allocators.add(object);
+              }
+              return object;
+            }
+          }) {
         output.writeObject(value);
       }
-      return (T) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+      return (T)
+          new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())) {
+            {
+              enableResolveObject(true);
+            }
+
+            @Override
+            protected Object resolveObject(Object object) {
+              return object instanceof FileAllocator ? allocators.remove() : object;
+            }
+          }.readObject();
     } catch (IOException | ClassNotFoundException e) {
       throw new IllegalStateException(e);
     }
