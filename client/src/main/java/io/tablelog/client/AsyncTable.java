@@ -26,6 +26,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.CancellableContext;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +37,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The non-blocking form of {@link Table}, whose methods state the contracts. Futures fail with the
@@ -111,10 +113,8 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<ScanPlan> planScan(Predicate predicate, Duration maxStaleness) {
-    return Failures.callTranslated(
-        () ->
-            session.planScan(
-                TableSession.selectHead(maxStaleness), predicate, StatisticsSelection.NONE));
+    return startPlan(
+        () -> TableSession.selectHead(maxStaleness), predicate, StatisticsSelection.NONE);
   }
 
   /** Plans on a retained version, in one round trip unless the plan is paged. */
@@ -125,8 +125,7 @@ public final class AsyncTable {
   /** Like the other form, but the files also have {@code statistics}. */
   public CompletableFuture<ScanPlan> planScanAt(
       Predicate predicate, long version, StatisticsSelection statistics) {
-    return Failures.callTranslated(
-        () -> session.planScan(selectVersion(version), predicate, statistics));
+    return startPlan(() -> selectVersion(version), predicate, statistics);
   }
 
   public CompletableFuture<Append> beginAppend() {
@@ -260,6 +259,14 @@ public final class AsyncTable {
     CommitRequest.Builder request = CommitRequest.newBuilder();
     request.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
     return session.sendCommit(session.labelRequest(request, generateBatchId(), "drop"));
+  }
+
+  private CompletableFuture<ScanPlan> startPlan(
+      Supplier<ReadRequest.Builder> selector, Predicate predicate, StatisticsSelection statistics) {
+    return CancellableContext.runCancellable(
+        context ->
+            Failures.callTranslated(
+                () -> session.planScan(selector.get(), predicate, statistics, context)));
   }
 
   private static ReadRequest.Builder selectVersion(long version) {

@@ -21,6 +21,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -306,7 +307,10 @@ public final class AsyncTransaction {
     }
     return session
         .scanFiles(
-            read.getVersion(), PartitionPredicates.coverFiles(files), StatisticsSelection.NONE)
+            read.getVersion(),
+            PartitionPredicates.coverFiles(files),
+            StatisticsSelection.NONE,
+            RequestContext.NONE)
         .thenAccept(live -> commit.replaceRemovals(live.stream().filter(files::contains).toList()))
         .exceptionally(
             failure -> {

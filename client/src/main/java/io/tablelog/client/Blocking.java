@@ -41,6 +41,15 @@ final class Blocking {
     }
   }
 
+  /** Like {@link #awaitResult}, but an interrupt also stops the plan on its server. */
+  static <T> T awaitPlan(CompletableFuture<T> plan) {
+    try {
+      return awaitResult(plan);
+    } finally {
+      plan.cancel(false);
+    }
+  }
+
   static <T> T awaitCommit(CompletableFuture<T> future) {
     return awaitResult(
         future,

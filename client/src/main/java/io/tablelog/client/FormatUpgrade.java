@@ -14,6 +14,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +58,8 @@ final class FormatUpgrade {
                             head.getVersion(),
                             BoundPredicate.ALWAYS_TRUE,
                             StatisticsSelection.ALL,
-                            resumeToken)
+                            resumeToken,
+                            RequestContext.NONE)
                         .thenCompose(page -> numberPage(head, page))),
         CommitConflictException.class,
         conflict -> completedFuture(true));

@@ -13,6 +13,8 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.CancellableContext;
+import io.tablelog.core.service.RequestContext;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,24 +117,29 @@ public final class Snapshot {
    * @throws IllegalArgumentException if {@code predicate} does not fit the schema
    */
   public List<DataFile> scanFiles(Predicate predicate) {
-    return Blocking.awaitResult(scanFilesAsync(predicate));
+    return Blocking.awaitPlan(scanFilesAsync(predicate));
   }
 
-  /** The non-blocking form of {@link #scanFiles}. */
+  /** The non-blocking form of {@link #scanFiles}. Cancelling the future stops the scan. */
   public CompletableFuture<List<DataFile>> scanFilesAsync(Predicate predicate) {
-    return Futures.callOperation(
-        () -> session.scanFiles(getVersion(), beginScan(predicate), statistics));
+    return CancellableContext.runCancellable(
+        context ->
+            Futures.callOperation(
+                () -> session.scanFiles(getVersion(), beginScan(predicate), statistics, context)));
   }
 
   /** Returns the files of {@link #scanFiles}, fetching one page ahead of the iterator. */
   public Iterable<DataFile> iterateFiles(Predicate predicate) {
     BoundPredicate bound = beginScan(predicate);
     return Blocking.iteratePages(
-        () -> session.readPage(getVersion(), bound, statistics, ByteString.EMPTY),
+        () ->
+            session.readPage(
+                getVersion(), bound, statistics, ByteString.EMPTY, RequestContext.NONE),
         page ->
             page.getResumeToken().isEmpty()
                 ? null
-                : session.readPage(getVersion(), bound, statistics, page.getResumeToken()),
+                : session.readPage(
+                    getVersion(), bound, statistics, page.getResumeToken(), RequestContext.NONE),
         page -> FileList.fromBytes(page.getFiles()));
   }
 

@@ -119,7 +119,7 @@ public final class Table {
 
   /** Plans on a version that was the head at most {@code maxStaleness} ago. */
   public ScanPlan planScan(Predicate predicate, Duration maxStaleness) {
-    return Blocking.awaitResult(planScanAsync(predicate, maxStaleness));
+    return Blocking.awaitPlan(planScanAsync(predicate, maxStaleness));
   }
 
   /** The non-blocking form of {@link #planScan}. Zero {@code maxStaleness} is linearizable. */

@@ -138,11 +138,11 @@ final class TableSession {
   }
 
   CompletableFuture<ReadResponse> sendRead(ReadRequest.Builder request) {
-    return readWithDefinition(request).thenApply(Described::response);
+    return readWithDefinition(request, RequestContext.NONE).thenApply(Described::response);
   }
 
   CompletableFuture<Snapshot> readSnapshot(ReadRequest.Builder request) {
-    return readWithDefinition(request).thenApply(this::createSnapshot);
+    return readWithDefinition(request, RequestContext.NONE).thenApply(this::createSnapshot);
   }
 
   /** Returns the snapshot for a head that came with another response, and has its definition. */
@@ -156,41 +156,51 @@ final class TableSession {
 
   /** Binds to the known definition, and again if the version that is read has another. */
   CompletableFuture<ScanPlan> planScan(
-      ReadRequest.Builder request, Predicate predicate, StatisticsSelection statistics) {
+      ReadRequest.Builder request,
+      Predicate predicate,
+      StatisticsSelection statistics,
+      RequestContext context) {
     BoundPredicate bound;
     try {
       bound = predicate.bindToSchema(getDefinition().getSchema());
     } catch (IllegalArgumentException possiblyOutdated) {
       return readSnapshot(request)
-          .thenCompose(snapshot -> planOn(snapshot.withStatistics(statistics), predicate));
+          .thenCompose(snapshot -> planOn(snapshot, predicate, statistics, context));
     }
-    return readWithDefinition(selectStatistics(request, statistics).setPredicate(bound.toProto()))
+    return readWithDefinition(
+            selectStatistics(request, statistics).setPredicate(bound.toProto()), context)
         .thenCompose(
             described -> {
               Snapshot snapshot = createSnapshot(described);
               return snapshot.bindPredicate(predicate).equals(bound)
-                  ? collectPages(described.response(), bound, statistics)
+                  ? collectPages(described.response(), bound, statistics, context)
                       .thenApply(files -> new ScanPlan(snapshot, files))
-                  : planOn(snapshot.withStatistics(statistics), predicate);
+                  : planOn(snapshot, predicate, statistics, context);
             });
   }
 
   CompletableFuture<List<DataFile>> scanFiles(
-      long version, BoundPredicate predicate, StatisticsSelection statistics) {
-    return readPage(version, predicate, statistics, ByteString.EMPTY)
-        .thenCompose(page -> collectPages(page, predicate, statistics));
+      long version,
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      RequestContext context) {
+    return readPage(version, predicate, statistics, ByteString.EMPTY, context)
+        .thenCompose(page -> collectPages(page, predicate, statistics, context));
   }
 
   CompletableFuture<ReadResponse> readPage(
       long version,
       BoundPredicate predicate,
       StatisticsSelection statistics,
-      ByteString resumeToken) {
-    return sendRead(
-        selectStatistics(ReadRequest.newBuilder(), statistics)
-            .setVersion(version)
-            .setPredicate(predicate.toProto())
-            .setResumeToken(resumeToken));
+      ByteString resumeToken,
+      RequestContext context) {
+    return readWithDefinition(
+            selectStatistics(ReadRequest.newBuilder(), statistics)
+                .setVersion(version)
+                .setPredicate(predicate.toProto())
+                .setResumeToken(resumeToken),
+            context)
+        .thenApply(Described::response);
   }
 
   /** Fills in the table and the identity of the entry in {@code request}. */
@@ -243,14 +253,20 @@ final class TableSession {
     return requireNonNull(known.get());
   }
 
-  private CompletableFuture<ScanPlan> planOn(Snapshot snapshot, Predicate predicate) {
-    return snapshot.scanFilesAsync(predicate).thenApply(files -> new ScanPlan(snapshot, files));
+  private CompletableFuture<ScanPlan> planOn(
+      Snapshot snapshot,
+      Predicate predicate,
+      StatisticsSelection statistics,
+      RequestContext context) {
+    return scanFiles(snapshot.getVersion(), snapshot.bindPredicate(predicate), statistics, context)
+        .thenApply(files -> new ScanPlan(snapshot, files));
   }
 
-  private CompletableFuture<Described> readWithDefinition(ReadRequest.Builder builder) {
+  private CompletableFuture<Described> readWithDefinition(
+      ReadRequest.Builder builder, RequestContext context) {
     return isHeadRead(builder)
-        ? headReads.startCall(() -> sendAttempt(builder, 0))
-        : sendAttempt(builder, 0);
+        ? headReads.startCall(() -> sendAttempt(builder, 0, context))
+        : sendAttempt(builder, 0, context);
   }
 
   private static boolean isHeadRead(ReadRequest.Builder request) {
@@ -261,18 +277,21 @@ final class TableSession {
    * Repeats a head read after a concurrent call has delivered a newer version. Any later version is
    * fresher than the discarded answer, so the head need not be confirmed again.
    */
-  private CompletableFuture<Described> repeatRead(ReadRequest request, int repetitionNumber) {
+  private CompletableFuture<Described> repeatRead(
+      ReadRequest request, int repetitionNumber, RequestContext context) {
     Supplier<CompletableFuture<Described>> read =
         () ->
             sendAttempt(
-                request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS), repetitionNumber);
+                request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS),
+                repetitionNumber,
+                context);
     return repetitionNumber == PRIORITY_REPETITION_NUMBER
         ? headReads.startPriorityRead(read)
         : read.get();
   }
 
   private CompletableFuture<Described> sendAttempt(
-      ReadRequest.Builder builder, int repetitionNumber) {
+      ReadRequest.Builder builder, int repetitionNumber, RequestContext context) {
     boolean selectsHead = isHeadRead(builder);
     KnownDefinition sent = getKnownDefinition();
     ReadRequest request =
@@ -283,9 +302,7 @@ final class TableSession {
             .build();
     boolean isStarted = repetitionNumber > 0 || !request.getResumeToken().isEmpty();
     return Failures.callTranslated(
-            () ->
-                service.sendRequest(
-                    new TableRequest.SnapshotRead(request, isStarted), RequestContext.NONE))
+            () -> service.sendRequest(new TableRequest.SnapshotRead(request, isStarted), context))
         .thenCompose(
             response -> {
               long version = response.getVersion();
@@ -304,7 +321,7 @@ final class TableSession {
                       < (repetitionNumber < PRIORITY_REPETITION_NUMBER
                           ? seenVersion
                           : readVersion)) {
-                return repeatRead(request, repetitionNumber + 1);
+                return repeatRead(request, repetitionNumber + 1, context);
               }
               checkIncarnation(response);
               if (response.getDefinitionVersion() == sent.version()) {
@@ -343,7 +360,10 @@ final class TableSession {
   }
 
   private CompletableFuture<List<DataFile>> collectPages(
-      ReadResponse first, BoundPredicate predicate, StatisticsSelection statistics) {
+      ReadResponse first,
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      RequestContext context) {
     FileList firstFiles = FileList.fromBytes(first.getFiles());
     if (first.getResumeToken().isEmpty()) {
       return completedFuture(firstFiles);
@@ -356,7 +376,8 @@ final class TableSession {
                         first.getVersion(),
                         predicate,
                         statistics,
-                        requireNonNull(resumeToken.get()))
+                        requireNonNull(resumeToken.get()),
+                        context)
                     .thenApply(
                         page -> {
                           files.addAll(FileList.fromBytes(page.getFiles()));

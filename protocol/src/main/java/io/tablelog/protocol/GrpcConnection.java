@@ -1,6 +1,5 @@
 package io.tablelog.protocol;
 
-import io.tablelog.protocol.TablesGrpc;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.failedFuture;

@@ -47,6 +47,7 @@ public final class TableServer implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration CREDENTIALS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration READINESS_INTERVAL = Duration.ofMillis(500);
 
   private final Scheduler scheduler = SystemScheduler.getInstance();
@@ -200,6 +201,14 @@ public final class TableServer implements AutoCloseable {
         .join();
     closeSteps.push(
         PeriodicTask.startTask(scheduler, READINESS_INTERVAL, readiness::refreshState)::close);
+    closeSteps.push(
+        PeriodicTask.startTask(
+                scheduler,
+                CREDENTIALS_INTERVAL,
+                () -> {
+                  var unused = readiness.checkCredentials();
+                })
+            ::close);
     return readiness;
   }
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tablelog.core.runtime.FairQueue;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.CancellableContext;
 import io.tablelog.core.service.RequestClass;
-import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -115,10 +115,10 @@ public final class AdmissionControl {
    * The memory of one request, and its context in the engine. The transport reports the three
    * stages in order, and answers OVERLOADED if one returns false.
    */
-  public final class Permit implements RequestContext, AutoCloseable {
+  public final class Permit extends CancellableContext implements AutoCloseable {
     private final String client;
     private final Runnable abortTransfer;
-    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+
     private RequestClass requestClass = RequestClass.READ;
     private String table = "";
     private long charge;
@@ -178,17 +178,7 @@ public final class AdmissionControl {
       }
     }
 
-    /** Stops the request's work. Its memory is in use until the engine's future has completed. */
-    public void cancelRequest() {
-      cancellation.complete(null);
-      synchronized (AdmissionControl.this) {
-        if (scanAdmission != null) {
-          startWaitingScans();
-        }
-      }
-    }
-
-    /** Frees the memory. Idempotent. */
+    /** Frees the memory, once both the engine's work and the transfer have ended. Idempotent. */
     @Override
     public void close() {
       synchronized (AdmissionControl.this) {
@@ -198,20 +188,10 @@ public final class AdmissionControl {
         closed = true;
         endTransfer();
         setCharge(0);
-        if (scanAdmission != null) {
+        if (requestClass == RequestClass.SCAN || scanAdmission != null) {
           startWaitingScans();
         }
       }
-    }
-
-    @Override
-    public boolean isCancelled() {
-      return cancellation.isDone();
-    }
-
-    @Override
-    public void addCancellationListener(Runnable listener) {
-      var unused = cancellation.thenRun(listener);
     }
 
     @Override
@@ -226,6 +206,7 @@ public final class AdmissionControl {
         if (scanAdmission == null) {
           scanAdmission = new CompletableFuture<>();
           waitingScans.addItem(table, client, this);
+          addCancellationListener(AdmissionControl.this::startWaitingScans);
           startWaitingScans();
         }
         return scanAdmission;

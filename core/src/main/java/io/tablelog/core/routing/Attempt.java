@@ -1,20 +1,19 @@
 package io.tablelog.core.routing;
 
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.CancellableContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** One copy of a request, on a server or in this process. Thread-safe. */
-final class Attempt implements RequestContext {
+final class Attempt extends CancellableContext {
   private final Scheduler scheduler;
   private final long sentNanos;
   private final long deadlineNanos;
   private final boolean allowsWideScan;
-  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+
   private volatile int window = RequestWindow.DEFAULT_SIZE;
 
   Attempt(Scheduler scheduler, long deadlineNanos, boolean allowsWideScan) {
@@ -32,23 +31,9 @@ final class Attempt implements RequestContext {
     return window;
   }
 
-  void cancelAttempt() {
-    cancellation.complete(null);
-  }
-
   @Override
   public Optional<Duration> findTimeout() {
     return Optional.of(Duration.ofNanos(deadlineNanos - scheduler.getNanoTime()));
-  }
-
-  @Override
-  public boolean isCancelled() {
-    return cancellation.isDone();
-  }
-
-  @Override
-  public void addCancellationListener(Runnable listener) {
-    var unused = cancellation.thenRun(listener);
   }
 
   @Override

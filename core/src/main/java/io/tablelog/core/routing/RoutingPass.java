@@ -99,7 +99,7 @@ final class RoutingPass<R> {
   private void chooseNextStep() {
     for (ServerMonitor server : List.copyOf(attempts.keySet())) {
       if (server.getHealth() == Health.UNREACHABLE) {
-        effects.add(requireNonNull(attempts.remove(server))::cancelAttempt);
+        effects.add(requireNonNull(attempts.remove(server))::cancelRequest);
       }
     }
     if (route.getServers().stream().noneMatch(ServerMonitor::isReachable)) {
@@ -385,7 +385,7 @@ final class RoutingPass<R> {
 
   private void cancelDirectAttempt() {
     if (directAttempt != null) {
-      effects.add(directAttempt::cancelAttempt);
+      effects.add(directAttempt::cancelRequest);
       directAttempt = null;
     }
   }
@@ -400,7 +400,7 @@ final class RoutingPass<R> {
       stallTimer.cancelTask();
     }
     watchedServers.forEach(server -> server.removeWatcher(watcher));
-    attempts.values().forEach(attempt -> effects.add(attempt::cancelAttempt));
+    attempts.values().forEach(attempt -> effects.add(attempt::cancelRequest));
     cancelDirectAttempt();
     effects.add(completeResult);
   }
