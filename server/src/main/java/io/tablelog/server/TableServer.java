@@ -108,14 +108,15 @@ public final class TableServer implements AutoCloseable {
             new InetSocketAddress(settings.bindAddress(), settings.httpPort()),
             settings.tls(),
             policy,
-            readiness::findProblem);
+            gate);
     closeSteps.push(() -> http.close(DRAIN_TIMEOUT));
     closeSteps.push(() -> rpc.close(DRAIN_TIMEOUT));
 
     Map<String, GrpcConnection> peers = connectPeers();
     Standby standby = new Standby(pool, scheduler, address, peers);
     closeSteps.push(standby::close);
-    http.addEndpoint("/", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
+    http.addDefaultEndpoint(
+        "", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
     IcebergEndpoint iceberg =
         new IcebergEndpoint(
             pool,
@@ -123,7 +124,7 @@ public final class TableServer implements AutoCloseable {
             gate,
             scheduler);
     closeSteps.addLast(iceberg::close);
-    http.addEndpoint(IcebergEndpoint.PATH + "/", iceberg);
+    iceberg.addRoutes(http);
     http.startServing();
     rpc.startServing(gate, standby::followTable);
   }

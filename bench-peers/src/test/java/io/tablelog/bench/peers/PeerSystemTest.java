@@ -1,5 +1,8 @@
 package io.tablelog.bench.peers;
 
+import io.tablelog.bench.load.SimulatedClients;
+import io.tablelog.bench.load.ClientShare;
+import io.tablelog.bench.load.Clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.bench.check.Findings;
@@ -56,14 +59,15 @@ class PeerSystemTest {
                 store, store, List.of(), workload.cleanup(), Duration.ZERO, Optional.empty()))) {
       TableGroup group = workload.tables().get(0);
       TableHistory history = new TableHistory(system.preloadTable("t", group, workload.seed()));
-      Measurements measurements =
-          new LoadGenerator(
-                  workload,
-                  system,
-                  new MemoryInfrastructure(store),
-                  new RunClock(),
-                  ReadCall.Consistency.LINEARIZABLE)
-              .runLoad(List.of(new LoadedTable("t", group, 0, history)));
+List<LoadedTable> tables = List.of(new LoadedTable("t", group, 0, history));
+Infrastructure infrastructure = new MemoryInfrastructure(store);
+RunClock clock = new RunClock();
+Measurements measurements = new Measurements();
+Clients clients = new SimulatedClients(workload, ClientShare.ALL, system, infrastructure, clock, ReadCall.Consistency.LINEARIZABLE, measurements);
+LoadGenerator generator = new LoadGenerator(workload, system, infrastructure, clock, measurements);
+clients.connectClients(tables);
+generator.startClock(Optional.empty());
+generator.runLoad(tables, clients);
       SystemUnderTest.FinalState state = system.readFinalState("t", history.getPreload().version());
       Findings findings = new Findings();
       HistoryChecker.checkHistory(history, state.log(), workload.cleanup(), 0, findings);

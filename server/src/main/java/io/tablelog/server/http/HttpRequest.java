@@ -1,11 +1,22 @@
 package io.tablelog.server.http;
 
 import io.tablelog.core.service.Caller;
-import java.net.URI;
+import io.tablelog.core.service.RequestContext;
+import java.util.Map;
+import org.eclipse.jetty.util.Fields;
 
 /**
- * An authenticated request.
+ * An authenticated request that has been admitted.
  *
+ * @param pathParameters the values of the variables in the endpoint's path template
  * @param caller whose rights the endpoint must check for each table that it touches
+ * @param context cancelled when the client disconnects
  */
-public record HttpRequest(String method, URI uri, byte[] body, Caller caller) {}
+public record HttpRequest(
+    String method,
+    String path,
+    Map<String, String> pathParameters,
+    Fields queryParameters,
+    byte[] body,
+    Caller caller,
+    RequestContext context) {}

@@ -6,27 +6,33 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * The thread pools that all tables' exports share.
+ * The thread pools that all tables' exports and plans share.
  *
  * @param updates each runs one export that clients wait for, and mostly blocks
  * @param encoders encode those exports' manifests, on few enough processors not to delay commits
  * @param replacements one thread for the periodic full exports, which encodes their manifests too
+ * @param planners validate plan requests, and encode the small responses
  */
 record ExportThreads(
-    ExecutorService updates, ExecutorService encoders, ExecutorService replacements)
+    ExecutorService updates,
+    ExecutorService encoders,
+    ExecutorService replacements,
+    ExecutorService planners)
     implements AutoCloseable {
   private static final int MAX_CONCURRENT_EXPORT_COUNT = 32;
 
   static ExportThreads createExecutor() {
+    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     return new ExportThreads(
         createPool("update", MAX_CONCURRENT_EXPORT_COUNT),
-        createPool("encoder", Math.max(1, Runtime.getRuntime().availableProcessors() / 2)),
-        createPool("replacement", 1));
+        createPool("encoder", threadCount),
+        createPool("replacement", 1),
+        createPool("planner", threadCount));
   }
 
   @Override
   public void close() {
-    List.of(updates, encoders, replacements).forEach(ExecutorService::shutdownNow);
+    List.of(updates, encoders, replacements, planners).forEach(ExecutorService::shutdownNow);
   }
 
   private static ExecutorService createPool(String name, int threadCount) {

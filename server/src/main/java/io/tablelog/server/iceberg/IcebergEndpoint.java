@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ImmutableTable;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.runtime.Futures;
@@ -16,30 +17,24 @@ import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.http.HttpEndpoint;
+import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
 import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.apache.hc.core5.http.NameValuePair;
-import org.apache.hc.core5.net.URIBuilder;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /** Routes the requests of the Iceberg REST protocol. All tables are in the namespace "default". */
-public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
+public final class IcebergEndpoint implements AutoCloseable {
   /** The path of the catalog's URI. */
   public static final String PATH = "/iceberg";
 
   private static final String NAMESPACE = "default";
-  private static final Pattern NAMESPACE_PATH =
-      Pattern.compile(
-          "/v1/namespaces/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+)(?<action>/.+)?)?)?");
   private static final String TABLE_TEMPLATE = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
   private static final List<String> ENDPOINTS =
       List.of(
@@ -68,18 +63,24 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   private static final HttpResponse NO_CONTENT = HttpResponse.ofText(204, "");
   private static final HttpResponse NOT_FOUND =
       HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
+  private static final HttpResponse READ_ONLY =
+      HttpResponse.ofError(
+          403,
+          "ForbiddenException",
+          "This catalog is read-only. Write with Tablelog's Java API, command line or connectors");
 
   private final EnginePool pool;
   private final RequestGate gate;
   private final LoadingCache<String, TableExporter> exporters;
 
   private final ExportThreads threads = ExportThreads.createExecutor();
-  private final ScanPlanner planner = new ScanPlanner(this::getPositionDeletes);
+  private final ScanPlanner planner;
 
   public IcebergEndpoint(
       EnginePool pool, RecordCommitter committer, RequestGate gate, Scheduler scheduler) {
     this.pool = pool;
     this.gate = gate;
+    this.planner = new ScanPlanner(this::getPositionDeletes, threads, scheduler.getScanExecutor());
     this.exporters =
         CacheBuilder.newBuilder()
             .expireAfterAccess(ExportLease.TIMEOUT)
@@ -89,15 +90,32 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
                     table -> new TableExporter(pool, committer, table, scheduler, threads)));
   }
 
-  @Override
-  public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
-    return Futures.recoverFailure(
-        Futures.callOperation(() -> routeRequest(request)),
-        NoSuchTableException.class,
-        missing ->
-            completedFuture(
-                HttpResponse.ofError(
-                    404, "NoSuchTableException", String.valueOf(missing.getMessage()))));
+  /** Serves the catalog on {@code listener}. */
+  public void addRoutes(HttpListener listener) {
+    String namespace = "/v1/namespaces/{namespace}";
+    String table = namespace + "/tables/{table}";
+    HttpEndpoint acknowledgeRequest = request -> completedFuture(NO_CONTENT);
+    ImmutableTable.<String, String, HttpEndpoint>builder()
+        .put("GET", "/v1/config", IcebergEndpoint::getConfiguration)
+        .put("HEAD", "/v1/config", IcebergEndpoint::getConfiguration)
+        .put("GET", "/v1/namespaces", IcebergEndpoint::listNamespaces)
+        .put("GET", namespace, IcebergEndpoint::describeNamespace)
+        .put("HEAD", namespace, acknowledgeRequest)
+        .put("GET", namespace + "/tables", this::listTables)
+        .put("GET", table, request -> loadTable(getTable(request)))
+        .put("HEAD", table, this::checkTable)
+        .put("POST", table + "/plan", this::planScan)
+        .put("POST", table + "/tasks", this::fetchTasks)
+        // A plan holds nothing that its cancellation could free.
+        .put("DELETE", table + "/plan/{plan}", acknowledgeRequest)
+        .put("POST", table + "/metrics", acknowledgeRequest)
+        .put("POST", table + "/export", this::exportTable)
+        .buildOrThrow()
+        .columnMap()
+        .forEach(
+            (template, methods) ->
+                listener.addEndpoint(PATH + template, request -> serveRequest(request, methods)));
+    listener.addDefaultEndpoint(PATH, request -> serveRequest(request, Map.of()));
   }
 
   @Override
@@ -105,41 +123,51 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
     threads.close();
   }
 
-  private CompletableFuture<HttpResponse> routeRequest(HttpRequest request) {
+  private CompletableFuture<HttpResponse> serveRequest(
+      HttpRequest request, Map<String, HttpEndpoint> endpointsByMethod) {
+    HttpEndpoint endpoint =
+        endpointsByMethod.getOrDefault(request.method(), IcebergEndpoint::refuseRequest);
+    return Futures.recoverFailure(
+        Futures.callOperation(() -> checkAndHandleRequest(request, endpoint)),
+        NoSuchTableException.class,
+        missing ->
+            completedFuture(
+                HttpResponse.ofError(
+                    404, "NoSuchTableException", String.valueOf(missing.getMessage()))));
+  }
+
+  private CompletableFuture<HttpResponse> checkAndHandleRequest(
+      HttpRequest request, HttpEndpoint endpoint) {
+    gate.getReadiness().checkReady();
     if (!request.method().equals("DELETE")) {
       checkParameters(request);
     }
-    String path = request.uri().getPath().substring(PATH.length());
-    Matcher match = NAMESPACE_PATH.matcher(path);
-    String namespace = match.matches() ? match.group("namespace") : getParameter(request, "parent");
+    String table = getTable(request);
+    String namespace =
+        request.pathParameters().getOrDefault("namespace", getParameter(request, "parent"));
     if (!namespace.isEmpty() && !namespace.equals(NAMESPACE)) {
       // A client looks for a metadata table, such as default.T.files, only after a missing table.
-      boolean namesTable = match.matches() && match.group("table") != null;
       return completedFuture(
           HttpResponse.ofError(
               404,
-              namesTable ? "NoSuchTableException" : "NoSuchNamespaceException",
+              table.isEmpty() ? "NoSuchNamespaceException" : "NoSuchTableException",
               "The only namespace is " + NAMESPACE));
-    } else if (!match.matches() || match.group("table") == null) {
-      return completedFuture(serveCatalog(request, path, match));
     }
-    String table = match.group("table");
-    if (!TableNames.isValid(table)) {
-      throw new NoSuchTableException("No table can have this name");
+    if (!table.isEmpty()) {
+      if (!TableNames.isValid(table)) {
+        throw new NoSuchTableException("No table can have this name");
+      }
+      gate.checkAdmission(request.caller(), table, Right.READ);
     }
-    gate.checkAdmission(request.caller(), table, Right.READ);
-    String action = request.method() + Strings.nullToEmpty(match.group("action"));
-    return action.equals("GET")
-        ? loadTable(table)
-        : completedFuture(serveTable(request, table, action));
+    return endpoint.handleRequest(request);
   }
 
   private void checkParameters(HttpRequest request) {
-    for (NameValuePair parameter : new URIBuilder(request.uri()).getQueryParams()) {
+    for (String name : request.queryParameters().getNames()) {
       checkArgument(
-          QUERY_PARAMETERS.contains(parameter.getName()),
+          QUERY_PARAMETERS.contains(name),
           "This catalog does not support the parameter '%s'",
-          parameter.getName());
+          name);
     }
     String warehouse = getParameter(request, "warehouse");
     checkArgument(
@@ -150,8 +178,11 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
   }
 
   private static String getParameter(HttpRequest request, String name) {
-    NameValuePair parameter = new URIBuilder(request.uri()).getFirstQueryParam(name);
-    return parameter == null ? "" : Strings.nullToEmpty(parameter.getValue());
+    return Strings.nullToEmpty(request.queryParameters().getValue(name));
+  }
+
+  private static String getTable(HttpRequest request) {
+    return request.pathParameters().getOrDefault("table", "");
   }
 
   /**
@@ -169,26 +200,38 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
         .thenApply(export -> wrapJson(export.loadResponse()));
   }
 
-  private HttpResponse serveCatalog(HttpRequest request, String path, Matcher match) {
-    boolean matches = match.matches();
-    if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
-      return refuseWrite();
-    } else if (matches && match.group("tables") != null) {
-      return HttpResponse.ofJson(200, Map.of("identifiers", listTables(request.caller())));
-    } else if (matches) {
-      return request.method().equals("HEAD")
-          ? NO_CONTENT
-          : HttpResponse.ofJson(
-              200, Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
-    } else if (path.equals("/v1/config")) {
-      return HttpResponse.ofJson(
-          200, Map.of("defaults", Map.of(), "overrides", OVERRIDES, "endpoints", ENDPOINTS));
-    } else if (path.equals("/v1/namespaces")) {
-      boolean hasParent = !getParameter(request, "parent").isEmpty();
-      return HttpResponse.ofJson(
-          200, Map.of("namespaces", hasParent ? List.of() : List.of(List.of(NAMESPACE))));
-    }
-    return NOT_FOUND;
+  private static CompletableFuture<HttpResponse> getConfiguration(HttpRequest request) {
+    return completedFuture(
+        HttpResponse.ofJson(
+            200, Map.of("defaults", Map.of(), "overrides", OVERRIDES, "endpoints", ENDPOINTS)));
+  }
+
+  private static CompletableFuture<HttpResponse> listNamespaces(HttpRequest request) {
+    boolean hasParent = !getParameter(request, "parent").isEmpty();
+    return completedFuture(
+        HttpResponse.ofJson(
+            200, Map.of("namespaces", hasParent ? List.of() : List.of(List.of(NAMESPACE)))));
+  }
+
+  private static CompletableFuture<HttpResponse> describeNamespace(HttpRequest request) {
+    return completedFuture(
+        HttpResponse.ofJson(200, Map.of("namespace", List.of(NAMESPACE), "properties", Map.of())));
+  }
+
+  private CompletableFuture<HttpResponse> checkTable(HttpRequest request) {
+    return hasTable(getTable(request)).thenApply(exists -> exists ? NO_CONTENT : NOT_FOUND);
+  }
+
+  private CompletableFuture<HttpResponse> planScan(HttpRequest request) {
+    return planner
+        .planScan(pool.getEngine(getTable(request)), request.body(), request.context())
+        .thenApply(IcebergEndpoint::wrapJson);
+  }
+
+  private CompletableFuture<HttpResponse> fetchTasks(HttpRequest request) {
+    return planner
+        .fetchTasks(pool.getEngine(getTable(request)), request.body(), request.context())
+        .thenApply(IcebergEndpoint::wrapJson);
   }
 
   private PositionDeletes getPositionDeletes(TableEngine engine) {
@@ -196,37 +239,36 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
     return exporters.getUnchecked(engine.getName()).getPositionDeletes(state).join();
   }
 
-  private HttpResponse serveTable(HttpRequest request, String table, String action) {
-    return switch (action) {
-      case "HEAD" -> hasTable(table).join() ? NO_CONTENT : HttpResponse.ofText(404, "");
-      case "POST/plan" -> wrapJson(planner.planScan(pool.getEngine(table), request.body()));
-      case "POST/tasks" -> wrapJson(planner.fetchTasks(pool.getEngine(table), request.body()));
-      case "POST/metrics" -> NO_CONTENT;
-      case "POST/export" -> {
-        gate.checkAdmission(request.caller(), table, Right.ADMIN);
-        yield wrapJson(StandaloneExport.exportHead(pool.getEngine(table), threads.encoders()));
-      }
-      // A plan holds nothing that its cancellation could free.
-      default ->
-          action.startsWith("DELETE/plan/")
-              ? NO_CONTENT
-              : action.startsWith("GET") ? NOT_FOUND : refuseWrite();
-    };
+  private CompletableFuture<HttpResponse> exportTable(HttpRequest request) {
+    String table = getTable(request);
+    gate.checkAdmission(request.caller(), table, Right.ADMIN);
+    return CompletableFuture.supplyAsync(
+        () -> wrapJson(StandaloneExport.exportHead(pool.getEngine(table), threads.encoders())),
+        threads.updates());
   }
 
-  private List<Map<String, Object>> listTables(Caller caller) {
-    List<String> names =
-        pool.getStore().listDirectories("").join().stream()
-            .filter(name -> TableNames.isValid(name) && caller.hasRight(name, Right.READ))
-            .toList();
-    List<Boolean> existence =
-        Futures.mapConcurrently(names, LISTING_CONCURRENCY, this::hasTable).join();
-    return IntStream.range(0, names.size())
-        .filter(existence::get)
-        .mapToObj(
-            index ->
-                Map.<String, Object>of("namespace", List.of(NAMESPACE), "name", names.get(index)))
-        .toList();
+  private CompletableFuture<HttpResponse> listTables(HttpRequest request) {
+    return pool.getStore()
+        .listDirectories("")
+        .thenCompose(
+            names ->
+                Futures.mapConcurrently(
+                    names, LISTING_CONCURRENCY, name -> findIdentifier(name, request.caller())))
+        .thenApply(
+            identifiers ->
+                HttpResponse.ofJson(
+                    200,
+                    Map.of(
+                        "identifiers", identifiers.stream().flatMap(Optional::stream).toList())));
+  }
+
+  private CompletableFuture<Optional<Map<String, Object>>> findIdentifier(
+      String name, Caller caller) {
+    if (!TableNames.isValid(name) || !caller.hasRight(name, Right.READ)) {
+      return completedFuture(Optional.empty());
+    }
+    Map<String, Object> identifier = Map.of("namespace", List.of(NAMESPACE), "name", name);
+    return hasTable(name).thenApply(exists -> exists ? Optional.of(identifier) : Optional.empty());
   }
 
   private CompletableFuture<Boolean> hasTable(String table) {
@@ -235,11 +277,9 @@ public final class IcebergEndpoint implements HttpEndpoint, AutoCloseable {
         .thenApply(state -> state.getHeader().hasDefinition());
   }
 
-  private static HttpResponse refuseWrite() {
-    return HttpResponse.ofError(
-        403,
-        "ForbiddenException",
-        "This catalog is read-only. Write with Tablelog's Java API, command line or connectors");
+  private static CompletableFuture<HttpResponse> refuseRequest(HttpRequest request) {
+    return completedFuture(
+        Set.of("GET", "HEAD").contains(request.method()) ? NOT_FOUND : READ_ONLY);
   }
 
   private static HttpResponse wrapJson(byte[] json) {

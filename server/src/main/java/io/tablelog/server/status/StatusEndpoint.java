@@ -103,8 +103,12 @@ public final class StatusEndpoint implements HttpEndpoint {
   }
 
   @Override
-  public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) throws IOException {
-    return CompletableFuture.completedFuture(createResponse(request));
+  public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+    try {
+      return CompletableFuture.completedFuture(createResponse(request));
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   private HttpResponse createResponse(HttpRequest request) throws IOException {
@@ -113,7 +117,7 @@ public final class StatusEndpoint implements HttpEndpoint {
           405, "UnsupportedOperationException", "Only GET and HEAD are supported");
     }
     Caller caller = request.caller();
-    return switch (request.uri().getPath()) {
+    return switch (request.path()) {
       case "/" -> readResource("index.html", "text/html");
       case "/status.js" -> readResource("status.js", "text/javascript");
       case "/status.css" -> readResource("status.css", "text/css");

@@ -70,7 +70,8 @@ final class TableExporterTest {
       new EnginePool(gatedStore, scheduler, EngineSettings.createDefault());
   private final ExecutorService callerThread = MoreExecutors.newDirectExecutorService();
   private final ExportThreads threads =
-      new ExportThreads(Executors.newSingleThreadExecutor(), callerThread, callerThread);
+      new ExportThreads(
+          Executors.newSingleThreadExecutor(), callerThread, callerThread, callerThread);
   private final TableExporter exporter =
       new TableExporter(
           pool, new RecordCommitter(pool, Map.of(), Optional.empty()), TABLE, scheduler, threads);
