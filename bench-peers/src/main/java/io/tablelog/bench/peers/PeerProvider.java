@@ -18,7 +18,11 @@ abstract class PeerProvider implements SystemProvider {
   public void checkSupported(Workload workload) {
     checkArgument(workload.faults().isEmpty(), "The %s driver supports no faults", getName());
     for (TableGroup table : workload.tables()) {
-checkArgument(table.columnCount() == TableGroup.BASE_COLUMN_COUNT, "The %s driver does not support column_count=%s", getName(), table.columnCount());
+      checkArgument(
+          table.columnCount() == TableGroup.BASE_COLUMN_COUNT,
+          "The %s driver does not support column_count=%s",
+          getName(),
+          table.columnCount());
       checkArgument(
           table.merges().isEmpty()
               && table.writers().stream()

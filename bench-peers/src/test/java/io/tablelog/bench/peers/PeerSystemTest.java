@@ -1,8 +1,5 @@
 package io.tablelog.bench.peers;
 
-import io.tablelog.bench.load.SimulatedClients;
-import io.tablelog.bench.load.ClientShare;
-import io.tablelog.bench.load.Clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.bench.check.Findings;
@@ -12,16 +9,20 @@ import io.tablelog.bench.driver.SystemSettings;
 import io.tablelog.bench.driver.SystemUnderTest;
 import io.tablelog.bench.history.ReadCall;
 import io.tablelog.bench.history.TableHistory;
+import io.tablelog.bench.load.ClientShare;
+import io.tablelog.bench.load.Clients;
 import io.tablelog.bench.load.Infrastructure;
 import io.tablelog.bench.load.LoadGenerator;
 import io.tablelog.bench.load.LoadedTable;
 import io.tablelog.bench.load.Measurements;
 import io.tablelog.bench.load.RunClock;
+import io.tablelog.bench.load.SimulatedClients;
 import io.tablelog.bench.workload.Fault;
 import io.tablelog.bench.workload.TableGroup;
 import io.tablelog.bench.workload.Workload;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -40,7 +41,7 @@ class PeerSystemTest {
       """;
 
   @Test
-  void icebergHistoryPassesChecker() throws InterruptedException {
+  void icebergHistoryPassesChecker() throws IOException, InterruptedException {
     checkPeer(new IcebergProvider());
   }
 
@@ -59,15 +60,24 @@ class PeerSystemTest {
                 store, store, List.of(), workload.cleanup(), Duration.ZERO, Optional.empty()))) {
       TableGroup group = workload.tables().get(0);
       TableHistory history = new TableHistory(system.preloadTable("t", group, workload.seed()));
-List<LoadedTable> tables = List.of(new LoadedTable("t", group, 0, history));
-Infrastructure infrastructure = new MemoryInfrastructure(store);
-RunClock clock = new RunClock();
-Measurements measurements = new Measurements();
-Clients clients = new SimulatedClients(workload, ClientShare.ALL, system, infrastructure, clock, ReadCall.Consistency.LINEARIZABLE, measurements);
-LoadGenerator generator = new LoadGenerator(workload, system, infrastructure, clock, measurements);
-clients.connectClients(tables);
-generator.startClock(Optional.empty());
-generator.runLoad(tables, clients);
+      List<LoadedTable> tables = List.of(new LoadedTable("t", group, 0, history));
+      Infrastructure infrastructure = new MemoryInfrastructure(store);
+      RunClock clock = new RunClock();
+      Measurements measurements = new Measurements();
+      Clients clients =
+          new SimulatedClients(
+              workload,
+              ClientShare.ALL,
+              system,
+              infrastructure,
+              clock,
+              ReadCall.Consistency.LINEARIZABLE,
+              measurements);
+      LoadGenerator generator =
+          new LoadGenerator(workload, system, infrastructure, clock, measurements);
+      clients.connectClients(tables);
+      generator.startClock(Optional.empty());
+      generator.runLoad(tables, clients);
       SystemUnderTest.FinalState state = system.readFinalState("t", history.getPreload().version());
       Findings findings = new Findings();
       HistoryChecker.checkHistory(history, state.log(), workload.cleanup(), 0, findings);
