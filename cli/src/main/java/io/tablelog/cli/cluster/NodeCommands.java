@@ -1,5 +1,6 @@
 package io.tablelog.cli.cluster;
 
+import io.tablelog.cli.server.ServerJvmOptions;
 import io.tablelog.simulator.StorageNodeCommand;
 import io.tablelog.simulator.StorageNodeSettings;
 import io.tablelog.simulator.fault.LatencyProfile;
@@ -9,12 +10,6 @@ import java.util.List;
 /** The command lines that start the nodes of a cluster. */
 final class NodeCommands {
   private static final String MAIN_CLASS = "io.tablelog.cli.Main";
-
-  /** The launcher's options for {@code server}. Only a JVM for Linux knows this one. */
-  private static final List<String> SERVER_JVM_OPTIONS =
-      "Linux".equals(System.getProperty("os.name"))
-          ? List.of("-XX:+UseTransparentHugePages")
-          : List.of();
 
   private NodeCommands() {}
 
@@ -43,7 +38,10 @@ final class NodeCommands {
                 "--http-port=" + node.httpPort(),
                 "--members=" + String.join(",", layout.listEndpoints(NodeRole.SERVER))));
     arguments.addAll(settings.serverArguments());
-    List<String> jvmOptions = new ArrayList<>(SERVER_JVM_OPTIONS);
+    List<String> jvmOptions =
+        new ArrayList<>(
+            ServerJvmOptions.chooseSharedOptions(
+                settings.tableServerCount(), settings.serverJvmOptions()));
     jvmOptions.addAll(settings.serverJvmOptions());
     return Processes.buildJavaCommand(jvmOptions, MAIN_CLASS, arguments);
   }
