@@ -77,9 +77,16 @@ final class CheckedTable {
 
   /** Writes one file for each tag in {@code rows}. Some files have no statistics. */
   CompletableFuture<List<DataFile>> writeFiles(FileAllocator allocator, List<Row> rows) {
+    return writeTrackedRows(allocator, Lists.transform(rows, TrackedRow::createNew));
+  }
+
+  CompletableFuture<List<DataFile>> writeTrackedRows(
+      FileAllocator allocator, List<TrackedRow> rows) {
     return Futures.collectResults(
         rows.stream()
-            .collect(Collectors.groupingBy(Row::tag, TreeMap::new, Collectors.toList()))
+            .collect(
+                Collectors.groupingBy(
+                    tracked -> tracked.row().tag(), TreeMap::new, Collectors.toList()))
             .values()
             .stream()
             .map(partition -> writeFile(allocator.allocatePath(), partition))
@@ -87,20 +94,9 @@ final class CheckedTable {
   }
 
   /** Reads each file's rows. Fails with {@link ObjectNotFoundException} if one is missing. */
-  CompletableFuture<List<List<Row>>> readFiles(List<DataFile> files) {
+  CompletableFuture<List<FileRows>> readFiles(List<DataFile> files) {
     return Futures.mapConcurrently(
-        files,
-        16,
-        file ->
-            table
-                .getObjectStore()
-                .getObject(file.getPath())
-                .thenApply(
-                    object ->
-                        Row.decodeRows(
-                            object
-                                .orElseThrow(() -> new ObjectNotFoundException(file.getPath()))
-                                .bytes())));
+        files, 16, file -> FileRows.readFile(table.getObjectStore(), file));
   }
 
   CompletableFuture<Committed> appendRows(BatchId batch, List<Row> rows) {
@@ -265,17 +261,25 @@ final class CheckedTable {
     StatisticsSelection filteredColumns =
         StatisticsSelection.of(filter.bindPredicate(snapshot).getFieldIds());
     Version expected = model.getVersion(snapshot.getVersion());
-    Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPath));
+    Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPhysicalPath));
     loop.checkInvariant(
         paths.size() == files.size()
+
             && files.stream().allMatch(file -> hasOriginalStatistics(file, filteredColumns))
-            && expected.paths().containsAll(paths)
-            && expected.paths().stream()
+            
+            && files.stream().allMatch(expected::hasFile)
+            && expected.getPaths().stream()
+
                 .filter(path -> !paths.contains(path))
-                .flatMap(path -> model.getRows(path).stream())
+                .flatMap(path -> expected.files().get(path).listLiveRows().stream())
+                .map(TrackedRow::row)
                 .noneMatch(filter::matchesRow)
-            && snapshot.getFileCount() == expected.paths().size()
+            && snapshot.getFileCount() == expected.getPaths().size()
             && snapshot.getRowCount() == expected.rows().size()
+            && snapshot.getDeletedRowCount()
+                == expected.files().values().stream()
+                    .mapToLong(live -> live.deletedPositions().cardinality())
+                    .sum()
             && snapshot.getDefinitionVersion() == expected.definitionVersion(),
         "P2: a read differs from its version",
         snapshot.getVersion());
@@ -336,8 +340,9 @@ final class CheckedTable {
     }
   }
 
-  private CompletableFuture<DataFile> writeFile(String path, List<Row> rows) {
-    byte[] bytes = Row.encodeRows(rows);
+  private CompletableFuture<DataFile> writeFile(String path, List<TrackedRow> trackedRows) {
+    byte[] bytes = TrackedRow.encodeRows(trackedRows);
+    List<Row> rows = Lists.transform(trackedRows, TrackedRow::row);
     DataFile.Builder file =
         DataFile.builder()
             .setPath(path)

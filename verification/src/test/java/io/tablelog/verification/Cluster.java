@@ -48,6 +48,9 @@ final class Cluster {
   final Map<String, Server> servers = new TreeMap<>();
   Supplier<Delivery> networkPolicy = () -> Delivery.NORMAL;
 
+  /** Whether all commits go to committers that know every hold. */
+  boolean keepsHolds;
+
   // These settings apply to the processes that start later.
   Duration leaseTimeout = Duration.ofMinutes(10);
   long checkpointObjectCount = 16;
@@ -73,7 +76,7 @@ final class Cluster {
     return startClient(name, usesServers, UnaryOperator.identity());
   }
 
-  private Client startClient(
+  Client startClient(
       String name, boolean usesServers, UnaryOperator<TableService> decorator) {
     Node node = new Node(loop, name);
     EnginePool engines = createEngines(node, "");

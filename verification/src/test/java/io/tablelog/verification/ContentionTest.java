@@ -97,7 +97,7 @@ class ContentionTest extends ScenarioTest {
     }
     assertThat(loop.awaitResult(result).duplicate()).isFalse();
     assertThat(appendCount).isGreaterThan(2);
-    assertThat(model.getHead().paths()).hasSize(appendCount + 1);
+    assertThat(model.getHead().getPaths()).hasSize(appendCount + 1);
     assertFailure(merge.commitBatch(BatchId.of("merge", 0), 0), CommitConflictException.class);
   }
 

@@ -2,9 +2,10 @@ package io.tablelog.verification;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
+import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
+import io.tablelog.client.ScanPlan;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
@@ -14,9 +15,9 @@ import io.tablelog.verification.ReferenceModel.Intent;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -105,11 +106,15 @@ final class Operations {
     // With the long tick, the longest of these is a 40-minute merge.
     Duration runTime =
         tick.multipliedBy(loop.drawElement(List.of(0L, 0L, 0L, 0L, 1L, 1L, 2L, 20L)));
-    return RewriteJob.beginJob(cluster, table, plan)
+    return table
+        .table
+        .beginTransaction()
+        .thenApply(transaction -> drawJob(plan, transaction))
         .thenCompose(
             job ->
                 runSometimes(() -> job.transaction.declareRewrite(plan.filter().predicate()))
                     .thenCompose(unused -> job.computeOutputs())
+                    .thenCompose(unused -> runSometimes(job.transaction::stageFiles))
                     .thenCompose(unused -> table.client.node().completeAfter(runTime))
                     .thenCompose(unused -> runSometimes(job::advanceReadVersion))
                     .thenCompose(unused -> runSometimes(job.transaction::checkConflicts))
@@ -118,6 +123,18 @@ final class Operations {
                         (committed, failure) ->
                             Futures.observeOutcome(
                                 job.transaction.close(), closed -> {}, ignored -> {})));
+  }
+
+  private RewriteJob drawJob(RewriteJob.Plan plan, AsyncTransaction transaction) {
+    transaction.requestHold(loop.drawChance(0.5) ? Duration.ofSeconds(5) : Duration.ZERO);
+    if (transaction.getSnapshot().getFormatVersion() < 2
+        || !plan.rewritesMatches()
+        || loop.drawChance(0.3)) {
+      return new RewriteJob(cluster, table, plan, transaction);
+    }
+    return plan.isCompaction()
+        ? new MaskingCompactionJob(cluster, table, plan, transaction)
+        : new RowChangeJob(cluster, table, plan, transaction);
   }
 
   /** Commits the files twice. Under another batch id, the second commit must be refused. */
@@ -151,21 +168,24 @@ final class Operations {
     return table
         .planScan(RowFilter.ALL, Duration.ZERO)
         .thenCombine(
-            table.client.node().completeAfter(tick.multipliedBy(2)), (plan, unused) -> plan.files())
+            table.client.node().completeAfter(tick.multipliedBy(2)), (plan, unused) -> plan)
         .thenCompose(
-            files ->
-                files.isEmpty()
+            plan ->
+                plan.files().isEmpty()
                     ? completedFuture(null)
-                    : removeFile(loop.drawElement(files), batch).thenAccept(unused -> {}));
+                    : removeFile(plan, batch).thenAccept(unused -> {}));
   }
 
-  private CompletableFuture<?> removeFile(DataFile file, BatchId batch) {
+  private CompletableFuture<?> removeFile(ScanPlan plan, BatchId batch) {
+    DataFile file = loop.drawElement(plan.files());
+    FileRows content =
+        cluster.model.getVersion(plan.snapshot().getVersion()).files().get(file.getPhysicalPath());
     Intent intent =
         cluster.model.createIntent(
             "write",
             rows -> {
               List<Row> result = new ArrayList<>(rows);
-              cluster.model.getRows(file.getPath()).forEach(result::remove);
+              content.listLiveRows().forEach(tracked -> result.remove(tracked.row()));
               return result;
             });
     return table
@@ -229,13 +249,20 @@ final class Operations {
                 table.table.readChanges(afterVersion, head.getVersion(), Predicates.alwaysTrue()))
         .thenAccept(
             page -> {
-              Set<String> paths = new HashSet<>(cluster.model.getVersion(afterVersion).paths());
+              Set<DataFile> files = new TreeSet<>();
+              cluster
+                  .model
+                  .getVersion(afterVersion)
+                  .files()
+                  .values()
+                  .forEach(live -> files.add(live.file()));
               for (Change change : page.items()) {
-                Lists.transform(change.removedFiles(), DataFile::getPath).forEach(paths::remove);
-                paths.addAll(Lists.transform(change.addedFiles(), DataFile::getPath));
+                change.removedFiles().forEach(files::remove);
+                files.addAll(change.addedFiles());
               }
+              ReferenceModel.Version last = cluster.model.getVersion(page.throughVersion());
               loop.checkInvariant(
-                  paths.equals(cluster.model.getVersion(page.throughVersion()).paths()),
+                  files.size() == last.files().size() && files.stream().allMatch(last::hasFile),
                   "P2: the change feed differs from the versions",
                   afterVersion);
             });

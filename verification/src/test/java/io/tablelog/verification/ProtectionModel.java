@@ -109,7 +109,7 @@ final class ProtectionModel {
       return "the checkpoint of a retained version";
     }
     return versions.subList((int) retention.getVersion(), versions.size()).stream()
-            .anyMatch(version -> version.paths().contains(key))
+            .anyMatch(version -> version.usesObject(key))
         ? "a retained version"
         : "";
   }

@@ -5,14 +5,15 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.client.BatchId;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,12 +35,28 @@ final class ReferenceModel {
       long commitNanos,
       long incarnation,
       long definitionVersion,
-      Set<String> paths,
+      Map<String, FileRows> files,
       List<Row> rows,
       BatchId batch,
       String operation,
       long parentNumber,
-      Intent intent) {}
+      Intent intent) {
+    Set<String> getPaths() {
+      return files.keySet();
+    }
+
+    /** Returns whether {@code file} is live with the same vector and lineage. */
+    boolean hasFile(DataFile file) {
+      FileRows live = files.get(file.getPhysicalPath());
+      return live != null && live.file().compareTo(file) == 0;
+    }
+
+    boolean usesObject(String key) {
+      return key.endsWith(DeletionVector.PATH_SUFFIX)
+          ? files.values().stream().anyMatch(live -> live.file().listObjectPaths().contains(key))
+          : files.containsKey(key);
+    }
+  }
 
   /** What one commit request means. Its label travels in the entry's {@code operation}. */
   static final class Intent {
@@ -65,12 +82,13 @@ final class ReferenceModel {
   final FormatModel format;
   private final EventLoop loop;
   private final StoredTable stored;
+  private final FileModel fileModel;
   private final List<Version> versions =
-      Lists.newArrayList(new Version(0, 0, 0, 0, Set.of(), List.of(), null, "", 0, null));
+      Lists.newArrayList(new Version(0, 0, 0, 0, Map.of(), List.of(), null, "", 0, null));
   private final Map<BatchKey, Version> versionsByBatch = new HashMap<>();
   private final Map<String, DataFile> descriptionsByPath = new HashMap<>();
   private final Map<String, Intent> intents = new HashMap<>();
-  private final Map<String, List<Row>> rowsByPath = new HashMap<>();
+
   private final List<Stamp> stamps = new ArrayList<>();
   private long sequence;
 
@@ -79,6 +97,7 @@ final class ReferenceModel {
     this.stored = new StoredTable(storage);
     this.protection = new ProtectionModel(loop, stored, versions);
     this.format = new FormatModel(loop);
+    this.fileModel = new FileModel(loop, stored, protection, format);
     storage.creationListener = this::handleCreation;
     storage.deletionListener = key -> protection.checkDeletion(StoredTable.removePrefix(key));
   }
@@ -148,6 +167,7 @@ final class ReferenceModel {
     return current == ancestorNumber;
   }
 
+
   DataFile recordDescription(DataFile file) {
     descriptionsByPath.put(file.getPhysicalPath(), file);
     return file;
@@ -158,10 +178,7 @@ final class ReferenceModel {
     return descriptionsByPath.get(file.getPhysicalPath());
   }
 
-  List<Row> getRows(String path) {
-    return rowsByPath.get(path);
-  }
-
+  
   private void handleCreation(String fullKey) {
     String key = StoredTable.removePrefix(fullKey);
     if (!key.startsWith("log/")) {
@@ -182,7 +199,7 @@ final class ReferenceModel {
       format.checkObject(object);
       stamps.add(new Stamp(object.getTimestampMs(), getHead().number()));
     } catch (RuntimeException failure) {
-      loop.reportViolation("P1: log object " + sequence + " names unreadable metadata", failure);
+      loop.reportViolation("P1: log object " + sequence + " names an unreadable object", failure);
     }
   }
 
@@ -202,10 +219,10 @@ final class ReferenceModel {
             : entry.getBatch().getIncarnation() == before.incarnation(),
         "the entry belongs to another incarnation",
         number);
-    Set<String> paths = new HashSet<>(entry.hasDrop() ? Set.of() : before.paths());
+    Map<String, FileRows> files = new HashMap<>(entry.hasDrop() ? Map.of() : before.files());
     List<Row> rows = entry.hasDrop() ? List.of() : before.rows();
     if (entry.hasData()) {
-      rows = applyDataChange(entry.getData(), intent, paths);
+      rows = applyDataChange(entry.getData(), intent, files);
     }
     BatchId batch =
         new BatchId(
@@ -216,7 +233,7 @@ final class ReferenceModel {
             loop.getNanoTime(),
             entry.hasCreate() ? number : entry.hasDrop() ? 0 : before.incarnation(),
             entry.hasData() ? before.definitionVersion() : number,
-            paths,
+            files,
             rows,
             batch,
             intent == null ? entry.getOperation() : intent.operation,
@@ -231,44 +248,28 @@ final class ReferenceModel {
         versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);
   }
 
-  /** Updates {@code paths}, and returns the rows that a serial execution gives. */
-  private List<Row> applyDataChange(DataChange change, Intent intent, Set<String> paths) {
+  /** Updates {@code files}, and returns the rows that a serial execution gives. */
+  private List<Row> applyDataChange(DataChange change, Intent intent, Map<String, FileRows> files) {
     boolean restores = change.getKind() == DataChange.Kind.RESTORE;
-    Set<String> removedPaths = new HashSet<>();
-    for (DataFile file : stored.readFiles(change.getRemoved())) {
-      removedPaths.add(file.getPath());
-      loop.checkInvariant(
-          paths.remove(file.getPath()), "a removed file is not live", file.getPath());
-    }
-    List<Row> addedRows = new ArrayList<>();
-    for (DataFile file : stored.readFiles(change.getAdded())) {
-      String path = file.getPath();
-      if (removedPaths.contains(path)) {
-        paths.add(path);
-        continue;
-      }
-      List<Row> rows = stored.readRows(path);
-      loop.checkInvariant(rows != null, "P5: an added file does not exist", path);
-      boolean isNew = rowsByPath.put(path, rows) == null;
-      loop.checkInvariant(paths.add(path) && (isNew || restores), "a path was added twice", path);
-      if (!restores) {
-        protection.checkAddition(path);
-      }
-      addedRows.addAll(rows);
-    }
+    List<Row> addedRows = listRows(fileModel.applyChange(change, versions.size(), files));
     List<Row> expectedRows;
     if (restores) {
       expectedRows = getVersion(change.getRestoredVersion()).rows();
     } else if (intent != null) {
       expectedRows = intent.transaction.apply(getHead().rows());
+    } else if (change.getKind() == DataChange.Kind.COMPACTION) {
+      expectedRows = getHead().rows();
     } else {
       expectedRows = Lists.newArrayList(Iterables.concat(getHead().rows(), addedRows));
     }
     loop.checkInvariant(
-        HashMultiset.create(Iterables.concat(Iterables.transform(paths, rowsByPath::get)))
-            .equals(HashMultiset.create(expectedRows)),
+        HashMultiset.create(listRows(files.values())).equals(HashMultiset.create(expectedRows)),
         "P4: the rows differ from those of a serial execution",
         versions.size());
     return expectedRows;
+  }
+
+  private static List<Row> listRows(Collection<FileRows> files) {
+    return Lists.transform(FileModel.listLiveRows(files), TrackedRow::row);
   }
 }

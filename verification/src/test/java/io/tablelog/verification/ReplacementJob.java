@@ -6,7 +6,6 @@ import io.tablelog.client.TableCreation;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.verification.ReferenceModel.Intent;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Replaces the table with its rows that match {@code filter}, which takes {@code runTime}. */
@@ -42,7 +41,10 @@ record ReplacementJob(Cluster cluster, Cluster.Client client, RowFilter filter, 
             rows ->
                 table.writeFiles(
                     creation.getFileAllocator(),
-                    rows.stream().flatMap(List::stream).filter(filter::matchesRow).toList()))
+                    FileModel.listLiveRows(rows).stream()
+                        .map(TrackedRow::row)
+                        .filter(filter::matchesRow)
+                        .toList()))
         .thenAccept(creation::addFiles);
   }
 

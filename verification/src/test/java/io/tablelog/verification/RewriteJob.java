@@ -2,23 +2,30 @@ package io.tablelog.verification;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.verification.ReferenceModel.Intent;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A copy-on-write transaction over the rows that match a filter. */
-final class RewriteJob {
+class RewriteJob {
   private static final Duration RESERVATION = Duration.ofSeconds(5);
+  private static final Duration FIRST_HOLD = Duration.ofMillis(600);
 
   /**
    * What the job does.
@@ -75,16 +82,45 @@ final class RewriteJob {
           };
       return new Plan(filter, summarize, false, false);
     }
+
+    boolean matchesRow(TrackedRow tracked) {
+      return filter.matchesRow(tracked.row());
+    }
+
+    /** Returns the rows to write for any superset of the matching rows. Updates keep their ids. */
+    List<TrackedRow> computeRows(List<TrackedRow> inputRows) {
+      List<TrackedRow> kept = new ArrayList<>();
+      for (TrackedRow input : inputRows) {
+        if (isCompaction || !rewritesMatches || !matchesRow(input)) {
+          kept.add(input);
+        } else {
+          transaction
+              .apply(List.of(input.row()))
+              .forEach(row -> kept.add(new TrackedRow(row, input.rowId(), TrackedRow.UNASSIGNED)));
+        }
+      }
+      List<Row> result = transaction.apply(Lists.transform(inputRows, TrackedRow::row));
+      return Stream.concat(
+              rewritesMatches ? kept.stream() : Stream.empty(),
+              result.stream().skip(kept.size()).map(TrackedRow::createNew))
+          .toList();
+    }
   }
 
   final AsyncTransaction transaction;
-  private final Cluster cluster;
-  private final CheckedTable table;
-  private final Plan plan;
-  private List<DataFile> inputs = List.of();
-  private List<DataFile> outputs = List.of();
+  final Cluster cluster;
+  final CheckedTable table;
+  final Plan plan;
 
-  private RewriteJob(Cluster cluster, CheckedTable table, Plan plan, AsyncTransaction transaction) {
+  /** The files that the transaction removes, or gives a vector. */
+  List<DataFile> inputs = List.of();
+
+  List<DataFile> outputs = List.of();
+
+  private int conflictCount;
+  private long heldUntilNanos;
+
+  RewriteJob(Cluster cluster, CheckedTable table, Plan plan, AsyncTransaction transaction) {
     this.cluster = cluster;
     this.table = table;
     this.plan = plan;
@@ -104,8 +140,11 @@ final class RewriteJob {
 
   /** Reads the matching files at the read version, and replaces any earlier outputs. */
   CompletableFuture<Void> computeOutputs() {
-    transaction.cancelAdditions(outputs);
-    transaction.cancelRemovals(inputs);
+    return scanFiles().thenCompose(this::writeOutputs);
+  }
+
+  /** Reads the files that may match at the read version. */
+  CompletableFuture<List<FileRows>> scanFiles() {
     RowFilter filter = plan.filter();
     return (plan.isCompaction()
             ? transaction.scanFilesForCompaction(filter.predicate())
@@ -113,7 +152,7 @@ final class RewriteJob {
         .thenCompose(
             files -> {
               table.checkFiles(transaction.getSnapshot(), filter, files);
-              return table.readFiles(files).thenCompose(contents -> writeOutputs(files, contents));
+              return table.readFiles(files);
             });
   }
 
@@ -121,16 +160,17 @@ final class RewriteJob {
   CompletableFuture<Committed> commitBatch(BatchId batch, int redoCount) {
     Intent intent = cluster.model.createIntent("write", plan.transaction());
     transaction.setOperation(intent.label);
+    long sentNanos = cluster.loop.getNanoTime();
     return Futures.recoverFailure(
         table.checkCommit(batch, intent, false, () -> transaction.commitBatch(batch)),
         CommitConflictException.class,
         conflict -> {
           checkConflict(conflict);
+          checkHold(conflict, sentNanos);
           if (redoCount == 0) {
             throw conflict;
           }
-          return transaction
-              .reserveRows(plan.filter().predicate(), RESERVATION)
+          return reserveUnlessHolding()
               .thenCompose(unused -> advanceReadVersion())
               .thenCompose(unused -> commitBatch(batch, redoCount - 1));
         });
@@ -140,7 +180,57 @@ final class RewriteJob {
   CompletableFuture<Void> advanceReadVersion() {
     return transaction
         .advanceReadVersion()
-        .thenCompose(changes -> changes.isEmpty() ? completedFuture(null) : computeOutputs());
+        .thenCompose(changes -> changes.isEmpty() ? completedFuture(null) : applyChanges(changes));
+  }
+
+  /** Redoes the work that {@code changes} affect. */
+  CompletableFuture<Void> applyChanges(List<Change> changes) {
+    return computeOutputs();
+  }
+
+  /** Writes the deleted positions of all {@code files} to one object, as their new vectors. */
+  CompletableFuture<Void> replaceVectors(List<FileRows> files) {
+    if (files.isEmpty()) {
+      return completedFuture(null);
+    }
+    String path = transaction.getFileAllocator().allocateVectorPath();
+    ByteArrayOutputStream object = new ByteArrayOutputStream();
+    for (FileRows content : files) {
+      byte[] blob = content.deletedPositions().toByteArray();
+      transaction.replaceVector(
+          content.file(),
+          new DeletionVector(
+              path, object.size(), blob.length, content.deletedPositions().cardinality(), 0));
+      object.writeBytes(blob);
+    }
+    return table.table.getObjectStore().putObject(path, object.toByteArray());
+  }
+
+  /** Returns those of {@code files} that have a live row for which {@code condition} holds. */
+  static List<FileRows> selectFiles(List<FileRows> files, Predicate<TrackedRow> condition) {
+    return files.stream().filter(file -> file.listLiveRows().stream().anyMatch(condition)).toList();
+  }
+
+  private CompletableFuture<Void> reserveUnlessHolding() {
+    if (transaction.isHolding()) {
+      return completedFuture(null);
+    }
+    return plan.isCompaction()
+        ? transaction.reserveRewrites(plan.filter().predicate(), RESERVATION)
+        : transaction.reserveRows(plan.filter().predicate(), RESERVATION);
+  }
+
+  /** Checks that no blind append has broken the hold that the first refusal granted. */
+  private void checkHold(CommitConflictException conflict, long sentNanos) {
+    ReferenceModel.Version cause = cluster.model.getVersion(conflict.getConflictingVersion());
+    cluster.loop.checkInvariant(
+        !cluster.keepsHolds
+            || !cause.operation().equals("append")
+            || cause.commitNanos() >= heldUntilNanos,
+        "an append broke a hold",
+        conflict);
+    heldUntilNanos =
+        ++conflictCount == 1 && transaction.isHolding() ? sentNanos + FIRST_HOLD.toNanos() : 0;
   }
 
   /** Checks that the version named by a conflict changed a file after the read version. */
@@ -148,13 +238,11 @@ final class RewriteJob {
     long version = conflict.getConflictingVersion();
     boolean isJustified =
         version > transaction.getSnapshot().getVersion()
-            && (cluster.model.getVersion(version).operation().equals("upgrade")
-                || conflict.getConflictingFiles().stream()
-                    .map(DataFile::getPath)
-                    .allMatch(
-                        path ->
-                            cluster.model.getVersion(version).paths().contains(path)
-                                != cluster.model.getVersion(version - 1).paths().contains(path)));
+            && conflict.getConflictingFiles().stream()
+                .allMatch(
+                    file ->
+                        cluster.model.getVersion(version).hasFile(file)
+                            != cluster.model.getVersion(version - 1).hasFile(file));
     cluster.loop.checkInvariant(isJustified, "P4: a conflict has no cause", conflict);
     BoundPredicate predicate = plan.filter().bindPredicate(transaction.getSnapshot());
     cluster.loop.checkInvariant(
@@ -165,25 +253,18 @@ final class RewriteJob {
         conflict);
   }
 
-  private CompletableFuture<Void> writeOutputs(List<DataFile> files, List<List<Row>> contents) {
-    List<DataFile> touchedFiles = new ArrayList<>();
-    List<Row> touchedRows = new ArrayList<>();
-    for (int index = 0; index < files.size(); index++) {
-      if (contents.get(index).stream().anyMatch(plan.filter()::matchesRow)) {
-        touchedFiles.add(files.get(index));
-        touchedRows.addAll(contents.get(index));
-      }
-    }
-    List<Row> result = plan.transaction().apply(touchedRows);
-    inputs = plan.rewritesMatches() ? touchedFiles : List.of();
+  private CompletableFuture<Void> writeOutputs(List<FileRows> files) {
+    transaction.cancelAdditions(outputs);
+    transaction.cancelRemovals(inputs);
+    List<FileRows> touched = selectFiles(files, plan::matchesRow);
+    inputs = plan.rewritesMatches() ? Lists.transform(touched, FileRows::file) : List.of();
     boolean omitsStatistics =
         transaction.getSnapshot().getFormatVersion() >= 2 && cluster.loop.drawChance(0.5);
     transaction.removeFiles(
         inputs.stream().map(file -> file.retainStatistics(fieldId -> !omitsStatistics)).toList());
     return table
-        .writeFiles(
-            transaction.getFileAllocator(),
-            plan.rewritesMatches() ? result : result.subList(touchedRows.size(), result.size()))
+        .writeTrackedRows(
+            transaction.getFileAllocator(), plan.computeRows(FileModel.listLiveRows(touched)))
         .thenAccept(
             written -> {
               outputs = written;

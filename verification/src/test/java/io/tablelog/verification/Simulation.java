@@ -37,6 +37,7 @@ final class Simulation {
     loop = cluster.loop;
     settings = SimulationSettings.drawSettings(loop);
     faults = new FaultInjector(this);
+    cluster.keepsHolds = settings.keepsHolds();
     cluster.leaseTimeout = settings.tick().multipliedBy(5);
     cluster.checkpointObjectCount = loop.drawElement(List.of(6L, 16L, 64L));
     cluster.cacheByteCount = loop.drawElement(List.of(16_000L, 200_000L, 16_000_000L));

@@ -95,6 +95,14 @@ record SimulationSettings(
         || stepFaultRatio > 0;
   }
 
+  /** Returns whether nothing can break a hold: no fault, and no committer that lacks it. */
+  boolean keepsHolds() {
+    return faults.isEmpty()
+        && requestFaultRatio == 0
+        && stepFaultRatio == 0
+        && (serverCount == 0 || (serverCount == 1 && directRatio == 0));
+  }
+
   private boolean dropsTable() {
     return operations.contains(Operations.Kind.DROP)
         || operations.contains(Operations.Kind.REPLACE);

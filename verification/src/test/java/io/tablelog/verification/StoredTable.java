@@ -65,11 +65,8 @@ final class StoredTable {
         .toList();
   }
 
-  /** Returns the rows of a data file, or null if it does not exist. An imported file has none. */
-  List<Row> readRows(String path) {
-    return path.startsWith("data/")
-        ? store.getObject(path).join().map(object -> Row.decodeRows(object.bytes())).orElse(null)
-        : List.of();
+  FileRows readRows(DataFile file) {
+    return FileRows.readFile(store, file).join();
   }
 
   /** Returns the keys of a checkpoint's manifest and parts. */

@@ -90,7 +90,7 @@ class UnknownOutcomeTest extends ScenarioTest {
     Failures.ignoreExpected(loop, firstResult);
     assertThat(loop.awaitResult(first.commitBatch(BATCH)).version()).isEqualTo(version);
     DataFile winner = (firstDelivery == Delivery.NORMAL ? first : second).files().get(0);
-    assertThat(model.getHead().paths()).containsExactly(winner.getPath());
+    assertThat(model.getHead().getPaths()).containsExactly(winner.getPath());
   }
 
   @Test
