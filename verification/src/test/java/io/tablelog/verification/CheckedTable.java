@@ -264,12 +264,9 @@ final class CheckedTable {
     Set<String> paths = new HashSet<>(Lists.transform(files, DataFile::getPhysicalPath));
     loop.checkInvariant(
         paths.size() == files.size()
-
             && files.stream().allMatch(file -> hasOriginalStatistics(file, filteredColumns))
-            
             && files.stream().allMatch(expected::hasFile)
             && expected.getPaths().stream()
-
                 .filter(path -> !paths.contains(path))
                 .flatMap(path -> expected.files().get(path).listLiveRows().stream())
                 .map(TrackedRow::row)

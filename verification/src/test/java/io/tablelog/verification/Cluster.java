@@ -76,8 +76,7 @@ final class Cluster {
     return startClient(name, usesServers, UnaryOperator.identity());
   }
 
-  Client startClient(
-      String name, boolean usesServers, UnaryOperator<TableService> decorator) {
+  Client startClient(String name, boolean usesServers, UnaryOperator<TableService> decorator) {
     Node node = new Node(loop, name);
     EnginePool engines = createEngines(node, "");
     Map<String, SimulatedConnection> connections = new TreeMap<>();

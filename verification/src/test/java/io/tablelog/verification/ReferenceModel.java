@@ -167,7 +167,6 @@ final class ReferenceModel {
     return current == ancestorNumber;
   }
 
-
   DataFile recordDescription(DataFile file) {
     descriptionsByPath.put(file.getPhysicalPath(), file);
     return file;
@@ -178,7 +177,6 @@ final class ReferenceModel {
     return descriptionsByPath.get(file.getPhysicalPath());
   }
 
-  
   private void handleCreation(String fullKey) {
     String key = StoredTable.removePrefix(fullKey);
     if (!key.startsWith("log/")) {

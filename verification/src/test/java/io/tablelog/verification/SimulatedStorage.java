@@ -45,9 +45,9 @@ final class SimulatedStorage {
   Function<Request, Delivery> deliveryPolicy = request -> Delivery.NORMAL;
 
   /** The latency of each direction of a request. */
- Function<Request, Duration> baseLatency = this::drawUniformLatency;
+  Function<Request, Duration> baseLatency = this::drawUniformLatency;
 
-/** Added to each direction of a request. */
+  /** Added to each direction of a request. */
   Function<Request, Duration> extraLatency = request -> Duration.ZERO;
 
   /** Receives the effect of each held request, and runs it when it chooses. */
@@ -127,9 +127,11 @@ final class SimulatedStorage {
 
   /** Returns the latency of one direction. */
   private Duration drawLatency(Request request) {
-    return baseLatency.apply(request).plus(extraLatency.apply(request)); }
+    return baseLatency.apply(request).plus(extraLatency.apply(request));
+  }
 
- private Duration drawUniformLatency(Request request) { long medianNanos = request.method() == Method.GET ? 12_000_000 : 30_000_000;
+  private Duration drawUniformLatency(Request request) {
+    long medianNanos = request.method() == Method.GET ? 12_000_000 : 30_000_000;
     return Duration.ofNanos(loop.random.nextLong(2 * medianNanos));
   }
 

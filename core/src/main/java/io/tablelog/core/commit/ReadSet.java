@@ -15,8 +15,8 @@ import io.tablelog.core.format.PartReference;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
-import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.function.Predicate;
@@ -28,6 +28,7 @@ final class ReadSet {
 
   private final long readVersion;
   private final boolean restores;
+  private final boolean addsVectors;
   private final List<BoundPredicate> predicates;
   private final StatisticsSelection statistics;
   private final SortedSet<DataFile> removedFiles;
@@ -36,6 +37,7 @@ final class ReadSet {
 
   ReadSet(CommitRequest request, ChangedFiles files) {
     readVersion = request.getReadVersion();
+    addsVectors = request.getRecord().getEntry().getData().getAdded().getDeletedRowCount() > 0;
     restores = request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE;
     predicates =
         restores
@@ -94,7 +96,7 @@ final class ReadSet {
    */
   @Nullable Refusal findConflict(Entry entry, ChangedFiles files) {
     if (entry.hasAlter()) {
-      return restores ? refuseRestore(entry) : findDroppedColumn(entry);
+      return findDefinitionConflict(entry);
     }
     // A restore counts as a removal, so that a refusal for a missing file can never be undone.
     boolean readds = entry.getData().getKind() == DataChange.Kind.RESTORE;
@@ -163,35 +165,34 @@ final class ReadSet {
         .build();
   }
 
-  private Refusal refuseRestore(Entry alter) {
+  private @Nullable Refusal findDefinitionConflict(Entry alter) {
+    if (restores) {
+      return refuseAlter(alter, "changed the definition that this restore checked at");
+    }
+    TableDefinition definition = TableDefinition.fromProto(alter.getAlter().getDefinition());
+    if (addsVectors && !TableProperties.allowsDeletionVectors(definition)) {
+      return refuseAlter(alter, "turned off deletion vectors, which this transaction adds, after");
+    }
+    for (int fieldId : new BoundPredicate.Or(predicates).getFieldIds()) {
+      if (definition.getSchema().findField(fieldId).isEmpty()) {
+        return refuseAlter(
+            alter,
+            "dropped the column with fieldId=%d, which this transaction filtered on, after"
+                .formatted(fieldId));
+      }
+    }
+    return null;
+  }
+
+  private Refusal refuseAlter(Entry alter, String cause) {
     return Refusals.createRefusal(
             Refusal.Reason.CONFLICT,
-            "Version %d changed the definition that this restore checked at readVersion=%d",
+            "Version %d %s readVersion=%d",
             alter.getVersion(),
+            cause,
             readVersion)
         .toBuilder()
         .setVersion(alter.getVersion())
         .build();
-  }
-
-  private @Nullable Refusal findDroppedColumn(Entry entry) {
-    Schema schema = TableDefinition.fromProto(entry.getAlter().getDefinition()).getSchema();
-    for (BoundPredicate predicate : predicates) {
-      for (int fieldId : predicate.getFieldIds()) {
-        if (schema.findField(fieldId).isEmpty()) {
-          return Refusals.createRefusal(
-                  Refusal.Reason.CONFLICT,
-                  "Version %d dropped the column with fieldId=%d, which this transaction filtered on,"
-                      + " after readVersion=%d",
-                  entry.getVersion(),
-                  fieldId,
-                  readVersion)
-              .toBuilder()
-              .setVersion(entry.getVersion())
-              .build();
-        }
-      }
-    }
-    return null;
   }
 }

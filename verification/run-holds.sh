@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# Compares the designs of a statement's last round. Usage: run-holds.sh SEED SERVERS APPENDS_PER_SECOND
+set -euo pipefail
+source "$(dirname "$0")/build-class-path.sh"
+exec java -XX:+UseParallelGC -Xmx4g -cp "$class_path" io.tablelog.verification.HoldBenchmark "$@"

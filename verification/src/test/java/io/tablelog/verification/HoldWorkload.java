@@ -1,0 +1,186 @@
+package io.tablelog.verification;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Range;
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.Append;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Statements that read partition "a", beside Poisson streams of appends to "a" and to "b". */
+final class HoldWorkload {
+  enum Design {
+    IN_MEMORY_HOLD,
+    LOGGED_HOLD,
+    EXPLICIT_RESERVATION
+  }
+
+  private static final Duration MAX_HOLD = Duration.ofSeconds(10);
+  private static final RowFilter READ_ROWS = RowFilter.matchTag("a");
+
+  /** The commit latencies of the appends, by partition. */
+  final ListMultimap<String, Duration> appendTimes = ArrayListMultimap.create();
+
+  /** For each statement, the time from receiving its last hold to receiving its version. */
+  final List<Range<Long>> holdIntervals = new ArrayList<>();
+
+  int lostHoldCount;
+
+  private final Cluster cluster;
+  private final EventLoop loop;
+  private final Design design;
+  private boolean isAppending = true;
+
+  HoldWorkload(Cluster cluster, Design design) {
+    this.cluster = cluster;
+    this.loop = cluster.loop;
+    this.design = design;
+  }
+
+  /** Starts {@code writerCount} processes, each of which appends once a second on average. */
+  void startAppends(String tag, int writerCount) {
+    for (int index = 0; index < writerCount; index++) {
+      scheduleAppend(openTable(), tag);
+    }
+  }
+
+  void stopAppends() {
+    isAppending = false;
+    loop.advanceTime(Duration.ofSeconds(30));
+  }
+
+  /** Runs {@code statementCount} statements at once. Each round computes for {@code redoTime}. */
+  void runStatements(int statementCount, Duration redoTime) {
+    List<CheckedTable> tables = Stream.generate(this::openTable).limit(statementCount).toList();
+    loop.awaitResult(
+        Futures.mapConcurrently(
+            tables,
+            statementCount,
+            table ->
+                table
+                    .table
+                    .beginTransaction()
+                    .thenCompose(
+                        transaction ->
+                            new Statement(table, transaction, redoTime).runStatement())));
+  }
+
+  private CheckedTable openTable() {
+    return loop.awaitResult(
+        CheckedTable.loadTable(
+            cluster,
+            cluster.startClient(
+                "client",
+                true,
+                service -> design == Design.LOGGED_HOLD ? logHolds(service) : service)));
+  }
+
+  private static TableService logHolds(TableService service) {
+    return Reflection.newProxy(
+        TableService.class,
+        (proxy, method, arguments) -> {
+          if (arguments[0] instanceof CommitRequest request && request.hasHold()) {
+            arguments[0] =
+                request.toBuilder()
+                    .setHold(request.getHold().toBuilder().setIsLogged(true))
+                    .build();
+          }
+          return method.invoke(service, arguments);
+        });
+  }
+
+  private void scheduleAppend(CheckedTable table, String tag) {
+    loop.scheduleNanos(
+        (long) (loop.random.nextExponential() * 1e9),
+        () -> {
+          if (isAppending) {
+            scheduleAppend(table, tag);
+            Futures.observeOutcome(
+                table
+                    .prepareAppend(List.of(new Row(1, tag, 1)))
+                    .thenCompose(prepared -> timeCommit(prepared.append())),
+                time -> appendTimes.put(tag, time),
+                failure -> loop.reportViolation("an append failed", failure));
+          }
+        });
+  }
+
+  private CompletableFuture<Duration> timeCommit(Append append) {
+    long startNanos = loop.getNanoTime();
+    return append
+        .commitWithoutBatchIdAsync()
+        .thenApply(committed -> Duration.ofNanos(loop.getNanoTime() - startNanos));
+  }
+
+  /** Each round reads the new files in parallel, and then writes one object. */
+  private final class Statement {
+    private final CheckedTable table;
+    private final AsyncTransaction transaction;
+    private final Duration redoTime;
+    private long grantNanos;
+
+    Statement(CheckedTable table, AsyncTransaction transaction, Duration redoTime) {
+      this.table = table;
+      this.transaction = transaction;
+      this.redoTime = redoTime;
+    }
+
+    CompletableFuture<Void> runStatement() {
+      transaction.recordRead(READ_ROWS.predicate());
+      transaction.requestHold(design == Design.EXPLICIT_RESERVATION ? Duration.ZERO : MAX_HOLD);
+      return table
+          .client
+          .node()
+          .completeAfter(Duration.ofSeconds(1))
+          .thenCompose(unused -> Futures.repeatStep(this::runRound))
+          .thenRun(
+              () -> {
+                lostHoldCount += transaction.getLostHoldCount();
+                if (grantNanos != 0) {
+                  holdIntervals.add(Range.closed(grantNanos, loop.getNanoTime()));
+                }
+              });
+    }
+
+    private CompletableFuture<Boolean> runRound() {
+      return Futures.recoverFailure(
+          transaction
+              .advanceReadVersion()
+              .thenCompose(
+                  changes ->
+                      table.readFiles(
+                          changes.stream()
+                              .flatMap(change -> change.addedFiles().stream())
+                              .toList()))
+              .thenCompose(unused -> table.client.node().completeAfter(redoTime))
+              .thenCompose(
+                  unused ->
+                      table.writeFiles(transaction.getFileAllocator(), List.of(new Row(1, "a", 1))))
+              .thenCompose(unused -> transaction.commitWithoutBatchId())
+              .thenApply(committed -> false),
+          CommitConflictException.class,
+          conflict -> startHold().thenApply(unused -> true));
+    }
+
+    private CompletableFuture<Void> startHold() {
+      if (design == Design.EXPLICIT_RESERVATION) {
+        return transaction
+            .reserveRows(READ_ROWS.predicate(), MAX_HOLD)
+            .thenRun(() -> grantNanos = loop.getNanoTime());
+      }
+      grantNanos = transaction.isHolding() ? loop.getNanoTime() : 0;
+      return completedFuture(null);
+    }
+  }
+}
