@@ -7,6 +7,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
@@ -22,11 +23,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest extends WarehouseTest {
-  @Test
-  void sortsRowsIntoFilesWithDisjointRanges() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sortsRowsIntoFilesWithDisjointRanges(boolean usesProperty) throws Exception {
     Table table = createTable("id bigint, payload string");
+    table.alterTable(
+        SchemaChange.setProperty("statistics.column-count", "0"),
+        SchemaChange.setProperty("sort-by", usesProperty ? "id" : "payload"));
     appendFile(
         table,
         writeParquet(
@@ -34,7 +41,7 @@ class CompactionTest extends WarehouseTest {
             "SELECT i * 7919 % 400000 AS id, md5(i::VARCHAR) AS payload FROM range(400000) r(i)"));
     CompactionOptions options =
         CompactionOptions.DEFAULT
-            .withSortColumns(List.of("id"))
+            .withSortColumns(usesProperty ? List.of() : List.of("id"))
             .withTargetByteCount(1 << 20)
             .withRewriteAll(true);
     engine.createCompactor(table, options).runPass();

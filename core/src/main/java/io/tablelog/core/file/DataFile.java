@@ -193,7 +193,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   /** Returns this file with other {@code attributes}, and so with another identity. */
   public DataFile withAttributes(FileAttributes attributes) {
     ByteReader reader = seekFlags();
-    ByteWriter writer = new ByteWriter(end - offset);
+    ByteWriter writer = new ByteWriter(reader.position - offset);
     writer.writeBytes(bytes, offset, reader.position);
     writer.writeByte((reader.readByte() & HAS_FIELD_IDS) | attributes.getFlags());
     writer.writeVarint(reader.readVarint());
@@ -272,13 +272,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    */
   public long computeHash() {
     ByteReader reader = seekFlags();
+    long contentHash = computeContentHash(reader.position);
     int flags = reader.readByte();
-    reader.skipVarints(2);
-    if (flags <= HAS_FIELD_IDS && !hasOmissionMarker(reader.position)) {
-      return hashRange(offset, end);
+    if (flags <= HAS_FIELD_IDS) {
+      return contentHash;
     }
-    long contentHash = computeContentHash();
-    return contentHash + getAttributes().computeHash(contentHash);
+    reader.skipVarints(2);
+    return contentHash + FileAttributes.readAttributes(flags, reader).computeHash(contentHash);
   }
 
   /** Returns the share of {@link #computeHash} that comes from the lineage. */
@@ -353,7 +353,11 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     int flags = reader.readByte();
     checkArgument(
         flags <= (HAS_FIELD_IDS | FileAttributes.ALL_FLAGS), "File has unknown flags=%s", flags);
-    if (flags > HAS_FIELD_IDS) {
+    reader.skipVarints(2);
+    FileAttributes.skipAttributes(flags, reader);
+    identityEnd = reader.position;
+    // Reading a varint checks it, and the lineage is nothing else.
+    if (!FileAttributes.hasOnlyLineage(flags)) {
       checkAttributes();
     }
     for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
@@ -418,11 +422,29 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns the hash of the encoding with no attributes and all original statistics. */
   long computeContentHash() {
-    if (omitsStatistics()) {
-      return new ByteReader(bytes, getIdentityEnd() + OMISSION_MARKER.length, end).readFixedLong();
+    return computeContentHash(seekFlags().position);
+  }
+
+  private long computeContentHash(int flagsOffset) {
+    ByteReader reader = new ByteReader(bytes, flagsOffset, end);
+    int flags = reader.readByte();
+    reader.skipVarints(2);
+    int attributesOffset = reader.position;
+    FileAttributes.skipAttributes(flags, reader);
+    int statisticsOffset = reader.position;
+    if (hasOmissionMarker(statisticsOffset)) {
+      reader.position += OMISSION_MARKER.length;
+      return reader.readFixedLong();
     }
-    DataFile content = withAttributes(FileAttributes.NONE);
-    return content.hashRange(content.offset, content.end);
+    if (attributesOffset == statisticsOffset) {
+      return hashRange(offset, end);
+    }
+    byte[] content = new byte[attributesOffset - offset + end - statisticsOffset];
+    System.arraycopy(bytes, offset, content, 0, attributesOffset - offset);
+    System.arraycopy(
+        bytes, statisticsOffset, content, attributesOffset - offset, end - statisticsOffset);
+    content[flagsOffset - offset] = (byte) (flags & HAS_FIELD_IDS);
+    return Hashing.farmHashFingerprint64().hashBytes(content).asLong();
   }
 
   int getIdentityEnd() {

@@ -70,6 +70,10 @@ public record FileAttributes(
     return (flags & (HAS_FIRST_ROW_ID | HAS_ADDED_VERSION)) != 0;
   }
 
+  static boolean hasOnlyLineage(int flags) {
+    return (flags & (HAS_SPEC_ID | HAS_VECTOR)) == 0;
+  }
+
   static boolean hasVector(int flags) {
     return (flags & HAS_VECTOR) != 0;
   }
@@ -119,10 +123,14 @@ public record FileAttributes(
    * commit that assigns row ids and a version updates the digest without visiting its files.
    */
   long computeHash(long contentHash) {
-    return computeFactor(contentHash, HAS_SPEC_ID) * partitionSpecId
-        + computeLineageHash(contentHash)
-        + computeFactor(contentHash, HAS_VECTOR)
-            * deletionVector.map(FileAttributes::hashVector).orElse(0L);
+    long hash = computeLineageHash(contentHash);
+    if (partitionSpecId != 0) {
+      hash += computeFactor(contentHash, HAS_SPEC_ID) * partitionSpecId;
+    }
+    if (deletionVector.isPresent()) {
+      hash += computeFactor(contentHash, HAS_VECTOR) * hashVector(deletionVector.get());
+    }
+    return hash;
   }
 
   long computeLineageHash(long contentHash) {

@@ -2,12 +2,29 @@ package io.tablelog.core.schema;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Chooses the columns whose statistics a writer puts in a new file's description. */
 public final class StatisticsPolicy {
   private StatisticsPolicy() {}
+
+  /** Returns a definition whose files also get statistics for {@code columnNames}. */
+  public static TableDefinition includeColumns(
+      TableDefinition definition, List<String> columnNames) {
+    String key = TableProperties.STATISTICS_COLUMNS;
+    String names =
+        Stream.concat(
+                TableProperties.listColumns(definition, key).stream().map(Field::name),
+                columnNames.stream())
+            .filter(TableProperties::isListable)
+            .collect(Collectors.joining(","));
+    return columnNames.isEmpty() ? definition : definition.withProperties(Map.of(key, names));
+  }
 
   /**
    * Returns the field ids of the sort order, the columns that {@link

@@ -49,6 +49,11 @@ public final class TableProperties {
         .toList();
   }
 
+  /** Returns whether a list of columns can hold {@code name}, which a comma would split. */
+  static boolean isListable(String name) {
+    return NAME_SPLITTER.splitToList(name).equals(List.of(name));
+  }
+
   static int getStatisticsColumnCount(TableDefinition definition) {
     return parseCount(definition.getProperties().getOrDefault(STATISTICS_COLUMN_COUNT, ""))
         .orElse(DEFAULT_STATISTICS_COLUMN_COUNT);
@@ -63,6 +68,7 @@ public final class TableProperties {
           columns.stream()
               .flatMap(field -> schema.findField(field.id()).stream())
               .map(Field::name)
+              .filter(TableProperties::isListable)
               .toList();
       if (!names.equals(Lists.transform(columns, Field::name))) {
         properties.put(key, String.join(",", names));

@@ -2,8 +2,12 @@ package io.tablelog.jobs.compaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import java.io.Serializable;
 import java.util.List;
 
@@ -12,7 +16,7 @@ import java.util.List;
  *
  * @param filter selects the files that may match
  * @param targetByteCount the approximate size of an output file
- * @param sortColumns the order of rows in the output, or empty for none
+ * @param sortColumns the order of rows in the output, or empty for the table's {@code sort-by}
  * @param rewriteAll whether to rewrite files of any size, for example to sort them
  */
 public record CompactionOptions(
@@ -44,5 +48,14 @@ public record CompactionOptions(
 
   public CompactionOptions withRewriteAll(boolean enabled) {
     return new CompactionOptions(filter, targetByteCount, sortColumns, enabled);
+  }
+
+  /** Uses the sort order of the table's properties, unless these options have one. */
+  CompactionOptions withDefaultsOf(TableDefinition definition) {
+    return sortColumns.isEmpty()
+        ? withSortColumns(
+            Lists.transform(
+                TableProperties.listColumns(definition, TableProperties.SORT_BY), Field::name))
+        : this;
   }
 }

@@ -115,7 +115,8 @@ public final class Compactor {
     }
     Predicate predicate = Predicates.and(filter, findChangedPartitions(snapshot));
     List<List<DataFile>> groups =
-        CompactionPlanner.planGroups(snapshot.scanFiles(predicate), options);
+        CompactionPlanner.planGroups(
+            snapshot.scanFiles(predicate), options.withDefaultsOf(snapshot.getDefinition()));
     Pass pass = new Pass(snapshot.getVersion());
     int completedCount = 0;
     for (List<List<DataFile>> batch :
@@ -257,7 +258,8 @@ public final class Compactor {
     private List<FileCopy> copyReadableGroups(
         Transaction transaction, List<List<DataFile>> groups) {
       try {
-        return copier.copyGroups(transaction, groups, options);
+        return copier.copyGroups(
+            transaction, groups, options.withDefaultsOf(transaction.getDefinition()));
       } catch (RuntimeException e) {
         if (!mayBeCausedByFile(e)
             || Thread.currentThread().isInterrupted()

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.StatisticsPolicy;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
@@ -73,9 +75,11 @@ public final class FileCopier {
       positionsByFile.put(input, positions.get(index));
     }
     boolean hasLineage = options.hasLineage() || inputs.stream().anyMatch(DataFile::hasLineage);
+    // The columns of the sort order get statistics, also if it is not the table's own.
+    TableDefinition definition =
+        StatisticsPolicy.includeColumns(reader.getDefinition(), sortColumns);
     try (TableWriter writer =
-        new TableWriter(
-            reader.getDefinition(), store, allocatePath, options.withLineage(hasLineage))) {
+        new TableWriter(definition, store, allocatePath, options.withLineage(hasLineage))) {
       Iterator<DataFileReader> files =
           reader.openFiles(
               inputs, writer.getColumns(), file -> requireNonNull(positionsByFile.get(file)));
