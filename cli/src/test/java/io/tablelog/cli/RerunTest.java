@@ -38,6 +38,6 @@ class RerunTest {
     runner.runText("restore", "t", "--version=1");
     CommandRunner.Result rerun = runner.runCommand(append);
     assertThat(rerun.output()).contains("Already committed as version 2");
-    assertThat(rerun.errorOutput()).contains("the restore in version 3 undid this batch");
+    assertThat(rerun.errorOutput()).contains("a restore undid this batch");
   }
 }

@@ -172,7 +172,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<OptionalLong> findUndoingRestore(long version) {
-    return Failures.callTranslated(() -> new RestoreHistory(session, version).findUndoingRestore());
+    return Failures.callTranslated(() -> RestoreHistory.findUndoingRestore(session, version));
   }
 
   /** Returns the first page of {@link Table#readHistory}. */

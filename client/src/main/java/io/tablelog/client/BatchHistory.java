@@ -5,13 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.TableService;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Looks up committed batches, and decides whether a request is a retry: it is if it has the writer
@@ -20,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
  * client compares it afterwards.
  */
 final class BatchHistory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatchHistory.class);
+
   private final TableSession session;
 
   BatchHistory(TableSession session) {
@@ -83,9 +89,8 @@ final class BatchHistory {
   /** Returns the duplicate of {@code batch} in {@code version}, unless its operation differs. */
   static CompletableFuture<Committed> confirmDuplicate(
       TableService service, String table, BatchId batch, String operation, long version) {
-    Committed duplicate = new Committed(version, true);
     if (batch.isGenerated()) {
-      return completedFuture(duplicate);
+      return completedFuture(new Committed(version, true));
     }
     return service
         .readChanges(
@@ -94,9 +99,10 @@ final class BatchHistory {
                 .setAfterVersion(version - 1)
                 .setThroughVersion(version)
                 .build())
-        .thenApply(
+        .thenCompose(
             page -> {
-              String original = page.getEntries(0).getEntry().getOperation();
+              Entry entry = page.getEntries(0).getEntry();
+              String original = entry.getOperation();
               if (!removeComment(original).equals(removeComment(operation))) {
                 throw new OperationMismatchException(
                     "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"
@@ -104,7 +110,28 @@ final class BatchHistory {
                             batch.batchNumber(), batch.writerId(), version, original, operation),
                     version);
               }
-              return duplicate;
+              // The files of a creation follow its create entry.
+              return describeDuplicate(
+                  service, table, batch, entry.hasCreate() ? version + 1 : version);
+            });
+  }
+
+  private static CompletableFuture<Committed> describeDuplicate(
+      TableService service, String table, BatchId batch, long version) {
+    return service
+        .readSnapshot(ReadRequest.newBuilder().setTable(table).setIncludesRestores(true).build())
+        .thenApply(
+            head -> {
+              OptionalLong restore = RestoreHistory.findListedRestore(head.getRestores(), version);
+              if (restore.isPresent()) {
+                LOGGER.warn(
+                    "Batch {} of writerId={} is a duplicate, but the restore in version {} of table {} undid it; use a new batch number to apply it again",
+                    batch.batchNumber(),
+                    batch.writerId(),
+                    restore.getAsLong(),
+                    table);
+              }
+              return new Committed(version, true, restore.isPresent());
             });
   }
 

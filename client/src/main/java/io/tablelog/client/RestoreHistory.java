@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The restores that followed one commit. They decide whether the head derives from that commit. */
 final class RestoreHistory {
-  private final TableSession session;
+
   private final long commitVersion;
 
   /** Maps the version of each restore to the version that it restored. */
@@ -28,31 +28,45 @@ final class RestoreHistory {
 
   private long scannedVersion;
 
-  RestoreHistory(TableSession session, long commitVersion) {
-    this.session = session;
+  private RestoreHistory(long commitVersion) {
     this.commitVersion = commitVersion;
     this.scannedVersion = commitVersion;
   }
 
-  CompletableFuture<OptionalLong> findUndoingRestore() {
+  static CompletableFuture<OptionalLong> findUndoingRestore(
+      TableSession session, long commitVersion) {
+    RestoreHistory history = new RestoreHistory(commitVersion);
     return session
         .sendRead(ReadRequest.newBuilder().setIncludesRestores(true))
-        .thenCompose(this::loadRestores)
-        .thenApply(unused -> followRestores());
+        .thenCompose(head -> history.loadRestores(session, head))
+        .thenApply(unused -> history.followRestores());
+  }
+
+  /** Considers only the restores that cleanup has not passed, and so reads no log object. */
+  static OptionalLong findListedRestore(RestoreList list, long commitVersion) {
+    RestoreHistory history = new RestoreHistory(commitVersion);
+    history.addListedRestores(list);
+    return history.followRestores();
+  }
+
+  private void addListedRestores(RestoreList list) {
+    list.getRestoresList()
+        .forEach(restore -> restores.put(restore.getVersion(), restore.getRestoredVersion()));
   }
 
   /** The table state lists the restores that cleanup has not passed; the log has the others. */
-  private CompletableFuture<Void> loadRestores(ReadResponse head) {
+  private CompletableFuture<Void> loadRestores(TableSession session, ReadResponse head) {
     checkArgument(
-        head.getIncarnation() <= commitVersion && commitVersion <= head.getVersion(),
-        "version=%s is not one of the versions %s to %s of table %s",
+        1 <= commitVersion && commitVersion <= head.getVersion(),
+        "version=%s is not one of the versions 1 to %s of table %s",
         commitVersion,
-        head.getIncarnation(),
         head.getVersion(),
         session.getName());
-    for (RestoreList.Restore restore : head.getRestores().getRestoresList()) {
-      restores.put(restore.getVersion(), restore.getRestoredVersion());
+    if (commitVersion < head.getIncarnation()) {
+      // A replacement has overwritten the commit, whatever restores preceded it.
+      return completedFuture(null);
     }
+    addListedRestores(head.getRestores());
     long lastUnlistedVersion =
         head.hasRestores() ? head.getRestores().getAfterVersion() : head.getVersion();
     return Futures.repeatStep(

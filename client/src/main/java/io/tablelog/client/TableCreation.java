@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Creates a table together with its first files, or replaces a table's definition and rows. Nothing
  * is visible, and nothing is dropped, before the commit. A replacement is a new table: handles of
- * the old one fail as after a drop.
+ * the old one fail as after a drop. It keeps the batch ids of the old one.
  *
  * <p>The batch id stays committed when the table is later dropped or replaced, so a rerun is a
  * duplicate, and never replaces what others have written since. The commit is refused with {@link
@@ -43,11 +43,6 @@ public final class TableCreation implements TableWrite {
       creation.setDroppedIncarnation(head.getIncarnation());
     }
     getChange().setTransactionLeaseId(lease.getId());
-  }
-
-  /** Converts the answer for a create entry, which the entry with the files always follows. */
-  static Committed includeFiles(Committed create) {
-    return new Committed(create.version() + 1, create.duplicate());
   }
 
   /** Returns the absolute path or URI of the table's root, without a trailing slash. */
@@ -109,7 +104,7 @@ public final class TableCreation implements TableWrite {
 
   @Override
   public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
-    return commit.sendRequest(batch, request::clone).thenApply(TableCreation::includeFiles);
+    return commit.sendRequest(batch, request::clone);
   }
 
   @Override

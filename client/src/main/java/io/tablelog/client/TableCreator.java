@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
@@ -66,8 +67,24 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
   CompletableFuture<Optional<Committed>> findCreation(BatchId batch, String operation) {
     return Failures.callTranslated(
         () ->
-            new CreationLookup(service, TableNames.validateName(name), batch, operation)
-                .findDuplicate());
+            lookUpBatch(batch, TableSession.NO_INCARNATION)
+                // The original may also be a plain overwrite of the table, or of one that it
+                // replaced.
+                .thenCompose(
+                    head ->
+                        head.hasBatch() || !head.getExists()
+                            ? completedFuture(head)
+                            : lookUpBatch(batch, head.getIncarnation()))
+                .thenCompose(
+                    found -> BatchHistory.findDuplicate(service, name, found, batch, operation)));
+  }
+
+  private CompletableFuture<ReadResponse> lookUpBatch(BatchId batch, long incarnation) {
+    return service.readSnapshot(
+        ReadRequest.newBuilder()
+            .setTable(TableNames.validateName(name))
+            .setBatch(batch.toKey(incarnation))
+            .build());
   }
 
   private CompletableFuture<ReadResponse> checkHead(Mode mode) {

@@ -64,6 +64,18 @@ class RetryTest extends DirectModeFixture {
   }
 
   @Test
+  void reportsDuplicateThatRestoreUndid() {
+    long version = appendBatch(table, BATCH).version();
+    table.restoreVersion(1);
+    Committed undone = new Committed(version, true, true);
+    assertThat(appendBatch(table, BATCH)).isEqualTo(undone);
+    assertThat(table.findDuplicate(BATCH, "append")).contains(undone);
+
+    table.restoreVersion(version);
+    assertThat(appendBatch(table, BATCH)).isEqualTo(new Committed(version, true, false));
+  }
+
+  @Test
   void followsRestoresOfRestores() {
     long first = appendBatch(table, BatchId.of("writer", 1)).version();
     long second = appendBatch(table, BatchId.of("writer", 2)).version();

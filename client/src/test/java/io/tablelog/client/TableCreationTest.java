@@ -1,4 +1,5 @@
 package io.tablelog.client;
+import static io.tablelog.client.TestFiles.appendBatch;
 
 import static io.tablelog.client.TestFiles.addFiles;
 import static io.tablelog.client.TestFiles.appendFiles;
@@ -17,6 +18,8 @@ import io.tablelog.core.schema.TableDefinition;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableCreationTest extends DirectModeFixture {
   private static final BatchId BATCH = BatchId.of("nightly", 1);
@@ -105,6 +108,46 @@ class TableCreationTest extends DirectModeFixture {
     assertThat(listFiles(catalog.loadTable("tags"))).hasSize(2);
     assertThatThrownBy(() -> catalog.findCreation("tags", BATCH, "import"))
         .isInstanceOf(BatchReusedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryBatchUntilAPlainDrop(boolean writesCheckpoint) {
+    BatchId laterBatch = BatchId.of("nightly", 3);
+    long firstVersion = appendBatch(table, BATCH).version();
+    replaceTable(BatchId.of("nightly", 2));
+    Table middle = catalog.loadTable("tags");
+    long laterVersion = appendBatch(middle, laterBatch).version();
+    replaceTable(BatchId.of("other", 1));
+    Table current = catalog.loadTable("tags");
+    if (writesCheckpoint) {
+      assertThat(current.writeCheckpoint()).isTrue();
+    }
+
+    assertThat(appendBatch(current, BATCH)).isEqualTo(new Committed(firstVersion, true));
+    assertThat(current.findLastBatch("nightly"))
+        .contains(new CommittedBatch(laterBatch, laterVersion));
+    assertThatThrownBy(() -> replaceTable(laterBatch))
+        .isInstanceOf(OperationMismatchException.class);
+    assertThat(listFiles(current)).hasSize(1);
+
+    try (Append retry = current.beginAppend()) {
+      catalog.dropTable("tags");
+      Table recreated = catalog.createTable("tags", TestFiles.DEFINITION);
+      assertThat(retry.commitBatch(laterBatch)).isEqualTo(new Committed(laterVersion, true));
+      assertThat(appendBatch(recreated, laterBatch).duplicate()).isFalse();
+    }
+  }
+
+  @Test
+  void answersAReplacementWithTheWriteThatHadItsBatch() {
+    long version = appendBatch(table, BATCH).version();
+    try (TableCreation rerun = catalog.beginReplace("tags", OTHER_DEFINITION)) {
+      rerun.setOperation("append");
+      assertThat(rerun.commitBatch(BATCH)).isEqualTo(new Committed(version, true));
+    }
+    assertThat(catalog.findCreation("tags", BATCH, "append"))
+        .contains(new Committed(version, true));
   }
 
   @Test

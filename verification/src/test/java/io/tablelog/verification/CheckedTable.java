@@ -44,6 +44,7 @@ final class CheckedTable {
   final Cluster.Client client;
   final AsyncTable table;
   final long incarnation;
+  private boolean replacesTable;
   private final Cluster cluster;
   private final EventLoop loop;
   private final ReferenceModel model;
@@ -70,9 +71,16 @@ final class CheckedTable {
                         first -> new CheckedTable(cluster, client, table, first.getIncarnation())));
   }
 
-  /** Returns a checker for the batches of creations, which belong to no incarnation. */
-  CheckedTable withoutIncarnation() {
-    return new CheckedTable(cluster, client, table, 0);
+  /** Returns a checker for a replacement, whose batch may also be that of any earlier creation. */
+  CheckedTable createReplacementChecker() {
+    CheckedTable checker = new CheckedTable(cluster, client, table, incarnation);
+    checker.replacesTable = true;
+    return checker;
+  }
+
+  private Version findCommit(BatchId batch) {
+    Version creation = replacesTable ? model.findBatch(0, batch) : null;
+    return creation != null ? creation : model.findBatch(incarnation, batch);
   }
 
   /** Writes one file for each tag in {@code rows}. Some files have no statistics. */
@@ -145,7 +153,7 @@ final class CheckedTable {
    */
   CompletableFuture<Committed> checkCommit(
       BatchId batch, Intent intent, boolean isBlind, Supplier<CompletableFuture<Committed>> send) {
-    Version earlier = model.findBatch(incarnation, batch);
+    Version earlier = findCommit(batch);
     String operation = intent != null ? intent.operation : isBlind ? "append" : "restore";
     return send.get()
         .thenApply(committed -> checkAcknowledgement(batch, operation, intent, earlier, committed))
@@ -207,12 +215,12 @@ final class CheckedTable {
   }
 
   CompletableFuture<Void> checkBatchLookup(BatchId batch) {
-    Version earlier = model.findBatch(incarnation, batch);
+    Version earlier = findCommit(batch);
     return table
         .findBatch(batch)
         .thenAccept(
             found -> {
-              Version version = model.findBatch(incarnation, batch);
+              Version version = findCommit(batch);
               loop.checkInvariant(
                   found.isEmpty()
                       ? earlier == null
@@ -250,7 +258,10 @@ final class CheckedTable {
             restore ->
                 loop.checkInvariant(
                     LongStream.rangeClosed(earlierHead, model.getHead().number())
-                        .anyMatch(head -> model.derivesFrom(head, version) == restore.isEmpty()),
+                        .anyMatch(
+                            head ->
+                                (version < incarnation || model.derivesFrom(head, version))
+                                    == restore.isEmpty()),
                     "P3: the restore that undid a commit is wrong",
                     version,
                     restore));
@@ -291,7 +302,7 @@ final class CheckedTable {
 
   private Committed checkAcknowledgement(
       BatchId batch, String operation, Intent intent, Version earlier, Committed committed) {
-    Version version = model.findBatch(incarnation, batch);
+    Version version = findCommit(batch);
     loop.checkInvariant(
         version != null, "P1: an acknowledged commit is not in the log", batch, committed);
     if (version != null) {
@@ -319,7 +330,7 @@ final class CheckedTable {
       CommitRefusedException refusal) {
     loop.traceEvent(() -> client.node().name + " is refused: " + refusal);
     if (refusal instanceof BatchReusedException reused) {
-      Version version = model.findBatch(incarnation, batch);
+      Version version = findCommit(batch);
       loop.checkInvariant(
           version != null
               && version.number() == reused.getOriginalVersion()

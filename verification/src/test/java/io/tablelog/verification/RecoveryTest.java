@@ -9,10 +9,14 @@ import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Killed checkpoint writers and damaged log objects. */
 class RecoveryTest extends ScenarioTest {
@@ -79,6 +83,33 @@ class RecoveryTest extends ScenarioTest {
       LogObject body = LogFile.decodeBytes(3, readLogBytes(3)).body();
       assertCorruptionIsReported(3, LogFile.encodeBody(edit.apply(body.toBuilder()).build()));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void writesNothingIntoAGapThatFollowsTheStateOfAnOpenProcess(int lostCount) {
+    cluster.checkpointObjectCount = Long.MAX_VALUE;
+    CheckedTable paused = openTable();
+    CheckedTable.PreparedAppend append = loop.awaitResult(paused.prepareAppend(createRows("a")));
+    paused.client.node().pauseNode();
+    long firstLost = model.getSequence() + 1;
+    CheckedTable other = openTable();
+    for (int index = 0; index < lostCount + 20; index++) {
+      appendRow(other, "b");
+    }
+    loop.advanceTime(Duration.ofMinutes(1));
+    Map<String, byte[]> lostObjects = new HashMap<>();
+    for (long sequence = firstLost; sequence < firstLost + lostCount; sequence++) {
+      lostObjects.put(StoredTable.PREFIX + LogFile.getKey(sequence), readLogBytes(sequence));
+    }
+    storage.objects.deleteObjects(List.copyOf(lostObjects.keySet())).join();
+    paused.client.node().resumeNode();
+
+    assertThatThrownBy(() -> loop.awaitResult(append.append().commitBatchAsync(createBatchId())))
+        .hasStackTraceContaining(LogFile.getKey(firstLost));
+    assertThat(storage.listKeys(StoredTable.PREFIX))
+        .doesNotContainAnyElementsOf(lostObjects.keySet());
+    lostObjects.forEach((key, bytes) -> storage.objects.putObject(key, bytes).join());
   }
 
   private void assertCorruptionIsReported(long sequence, byte[] replacement) {

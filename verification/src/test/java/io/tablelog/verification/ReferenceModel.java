@@ -87,6 +87,10 @@ final class ReferenceModel {
       Lists.newArrayList(new Version(0, 0, 0, 0, Map.of(), List.of(), null, "", 0, null));
   private final Map<BatchKey, Version> versionsByBatch = new HashMap<>();
   private final Map<String, DataFile> descriptionsByPath = new HashMap<>();
+
+  /** For an incarnation that replaced another, the first one of that chain of replacements. */
+  private final Map<Long, Long> firstIncarnations = new HashMap<>();
+
   private final Map<String, Intent> intents = new HashMap<>();
 
   private final List<Stamp> stamps = new ArrayList<>();
@@ -144,7 +148,8 @@ final class ReferenceModel {
   /** Returns the version that holds the batch, or null. */
   Version findBatch(long incarnation, BatchId batch) {
     Version version =
-        versionsByBatch.get(new BatchKey(incarnation, batch.writerId(), batch.batchNumber()));
+        versionsByBatch.get(
+            new BatchKey(getBatchScope(incarnation), batch.writerId(), batch.batchNumber()));
     // A creation is acknowledged with its data entry, which follows the create entry.
     return version != null && incarnation == 0 ? getVersion(version.number() + 1) : version;
   }
@@ -152,10 +157,16 @@ final class ReferenceModel {
   /** Returns the highest batch number that the writer has committed, or -1. */
   long findLastBatchNumber(long incarnation, String writerId) {
     return versionsByBatch.keySet().stream()
-        .filter(key -> key.incarnation() == incarnation && key.writerId().equals(writerId))
+        .filter(
+            key ->
+                key.incarnation() == getBatchScope(incarnation) && key.writerId().equals(writerId))
         .mapToLong(BatchKey::batchNumber)
         .max()
         .orElse(-1);
+  }
+
+  private long getBatchScope(long incarnation) {
+    return firstIncarnations.getOrDefault(incarnation, incarnation);
   }
 
   /** Returns whether version {@code number} derives from the commit {@code ancestorNumber}. */
@@ -240,8 +251,14 @@ final class ReferenceModel {
                 : before.number(),
             intent);
     versions.add(version);
+    if (entry.hasDrop() && version.operation().equals("replace")) {
+      firstIncarnations.put(number + 1, getBatchScope(before.incarnation()));
+    }
     BatchKey key =
-        new BatchKey(entry.getBatch().getIncarnation(), batch.writerId(), batch.batchNumber());
+        new BatchKey(
+            getBatchScope(entry.getBatch().getIncarnation()),
+            batch.writerId(),
+            batch.batchNumber());
     loop.checkInvariant(
         versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);
   }

@@ -61,7 +61,7 @@ record ReplacementJob(Cluster cluster, Cluster.Client client, RowFilter filter, 
                     .toList());
     creation.setOperation(intent.label);
     return table
-        .withoutIncarnation()
+        .createReplacementChecker()
         .checkCommit(batch, intent, false, () -> creation.commitBatchAsync(batch));
   }
 }

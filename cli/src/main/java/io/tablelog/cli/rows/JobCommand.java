@@ -3,7 +3,6 @@ package io.tablelog.cli.rows;
 import io.tablelog.cli.table.BatchOptions;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
@@ -44,8 +43,11 @@ abstract class JobCommand extends EngineCommand {
                   .map(job::commitBatch)
                   .orElseGet(job::commitWithoutBatchId);
             });
-    if (result.duplicate()) {
-      warnIfUndone(catalog.loadTable(tableName), result.version());
+
+    if (result.undone()) {
+      getConsole()
+          .printMessage(
+              "warning: a restore undid this batch; pass a new --batch to apply it again");
     }
     String removed =
         result.removed().fileCount() == 0 ? "" : ", removed " + formatTotals(result.removed());
@@ -59,20 +61,5 @@ abstract class JobCommand extends EngineCommand {
                 + formatTotals(result.added())
                 + removed
                 + ".");
-  }
-
-  /** Checks only a retained version, because an expired one may need a long scan of the log. */
-  private void warnIfUndone(Table table, long version) {
-    Snapshot head = table.getSnapshot();
-    if (version >= Math.max(head.getIncarnation(), head.getOldestRetainedVersion())) {
-      table
-          .findUndoingRestore(version)
-          .ifPresent(
-              restore ->
-                  getConsole()
-                      .printMessage(
-                          "warning: the restore in version %s undid this batch; pass a new --batch to apply it again"
-                              .formatted(restore)));
-    }
   }
 }

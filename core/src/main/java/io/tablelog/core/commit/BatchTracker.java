@@ -9,7 +9,10 @@ import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.state.TableState;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,7 @@ final class BatchTracker {
   private static final int MAXIMUM_WRITER_COUNT = 100_000;
 
   /** A search of the runs of the checkpoint at {@code sequence}. */
-  record StoredLookup(long sequence, BatchLookup result) {}
+  record StoredLookup(BatchKey key, long sequence, BatchLookup result) {}
 
   private record Writer(long incarnation, String id) {
     static Writer of(BatchKey key) {
@@ -60,20 +63,39 @@ final class BatchTracker {
     }
   }
 
-  /** Returns the batch's record, if memory or {@code lookup} has it. */
-  @Nullable BatchRecord findCommitted(BatchKey key, @Nullable StoredLookup lookup) {
+  /** Returns the record of one of {@code keys}, if memory or {@code lookups} has one. */
+  Optional<BatchRecord> findCommitted(List<BatchKey> keys, List<StoredLookup> lookups) {
+    return keys.stream()
+        .map(key -> findCommitted(key, findLookup(key, lookups)))
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  private @Nullable BatchRecord findCommitted(BatchKey key, @Nullable StoredLookup lookup) {
     BatchRecord recent = tailBatches.get(key.toByteString());
     return recent != null || lookup == null ? recent : lookup.result().record();
   }
 
-  /** Returns whether a batch that {@link #findCommitted} does not find is certainly new. */
-  boolean isExact(BatchKey key, @Nullable StoredLookup lookup) {
+  /** Returns whether {@link #findCommitted} knows of each of {@code keys} that is committed. */
+  boolean isExact(List<BatchKey> keys, List<StoredLookup> lookups) {
+    return keys.stream()
+        .allMatch(
+            key ->
+                isExact(key, findLookup(key, lookups))
+                    || tailBatches.containsKey(key.toByteString()));
+  }
+
+  private boolean isExact(BatchKey key, @Nullable StoredLookup lookup) {
     if (lookup != null && lookup.sequence() >= baseSequence) {
       storedMaxima.asMap().merge(Writer.of(key), lookup.result().maximumBatchNumber(), Math::max);
       return true;
     }
     Long maximum = storedMaxima.getIfPresent(Writer.of(key));
     return baseSequence == 0 || (maximum != null && key.getBatchNumber() > maximum);
+  }
+
+  private static @Nullable StoredLookup findLookup(BatchKey key, List<StoredLookup> lookups) {
+    return lookups.stream().filter(lookup -> lookup.key().equals(key)).findAny().orElse(null);
   }
 
   private void moveToCheckpoint(long version) {

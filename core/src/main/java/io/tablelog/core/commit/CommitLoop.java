@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.head.HeadProbe;
@@ -110,17 +111,19 @@ public final class CommitLoop {
     pending.context.checkCancellation();
     TableState state = follower.getState();
     batches.advanceTo(state);
-    BatchRecord original =
-        pending.hasBatch() ? batches.findCommitted(pending.getBatch(), pending.batchLookup) : null;
+    List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
+    Optional<BatchRecord> original = batches.findCommitted(keys, pending.batchLookups);
     LoadedCommit loaded = pending.loaded;
-    if (original != null) {
+    boolean isExact = batches.isExact(keys, pending.batchLookups);
+    if (isExact && original.isPresent()) {
       deliverAnswer(
           pending,
-          Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original),
+          Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original.get()),
           state);
     } else if (contention.shouldRedirect(pending.request, state.position())) {
       redirectCommit(pending, state);
-    } else if (pending.hasBatch() && !batches.isExact(pending.getBatch(), pending.batchLookup)) {
+
+    } else if (!isExact) {
       prepareCommit(pending, () -> preparer.lookUpBatch(pending), historyChecked);
     } else if (loaded == null) {
       prepareCommit(pending, () -> preparer.loadFiles(pending), false);
@@ -177,7 +180,7 @@ public final class CommitLoop {
         yielding.startPause(follower.getState().getSequence());
     if (pause.isPresent()) {
       continueRound(pause.get(), List.of(), unused -> runRound());
-    } else if (contention.needsProbe(follower.getState().position())) {
+    } else if (contention.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
       Duration backoff = contention.drawBackoff();
       CompletableFuture<Void> waited =
           backoff.isZero() ? completedFuture(null) : scheduler.completeAfter(backoff);

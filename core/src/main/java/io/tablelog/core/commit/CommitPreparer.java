@@ -1,7 +1,11 @@
 package io.tablelog.core.commit;
 
+import io.tablelog.core.commit.BatchTracker.StoredLookup;
+import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.TableState;
 import java.util.concurrent.CompletableFuture;
 
 /** Does a request's I/O and long computations, outside the commit loop. */
@@ -24,14 +28,19 @@ public final class CommitPreparer {
   CompletableFuture<Void> lookUpBatch(PendingCommit pending) {
     return follower.runWithRecovery(
         state ->
-            state
-                .base()
-                .batches()
-                .lookUpBatch(pending.getBatch())
-                .thenAccept(
-                    result ->
-                        pending.batchLookup =
-                            new BatchTracker.StoredLookup(state.base().getSequence(), result)));
+            Futures.collectResults(
+                    pending.listBatchKeys(state.getHeader()).stream()
+                        .map(key -> lookUpKey(state, key))
+                        .toList())
+                .thenAccept(lookups -> pending.batchLookups = lookups));
+  }
+
+  private static CompletableFuture<StoredLookup> lookUpKey(TableState state, BatchKey key) {
+    return state
+        .base()
+        .batches()
+        .lookUpBatch(key)
+        .thenApply(result -> new StoredLookup(key, state.base().getSequence(), result));
   }
 
   CompletableFuture<Void> checkHistory(PendingCommit pending, LoadedCommit loaded) {

@@ -63,8 +63,12 @@ sealed interface Decision {
 
   /** Answers {@code entry}, whose batch is already committed as {@code original}. */
   static Response answerRepeatedBatch(Entry entry, BatchRecord original) {
+    // A creation's batch is that of its create entry, and its answer names the next entry.
+    boolean isCreation = entry.hasData() && original.getKey().getIncarnation() == 0;
     Accepted.Builder duplicate =
-        Accepted.newBuilder().setVersion(original.getVersion()).setDuplicate(true);
+        Accepted.newBuilder()
+            .setVersion(original.getVersion() + (isCreation ? 1 : 0))
+            .setDuplicate(true);
     return SourceIds.findMismatch(original, entry.getSourceId())
         .map(Decision::refuseCommit)
         .orElseGet(() -> new Response(wrapAccepted(duplicate)));

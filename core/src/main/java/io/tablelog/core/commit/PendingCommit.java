@@ -1,9 +1,12 @@
 package io.tablelog.core.commit;
 
 import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.state.BatchScopes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +24,7 @@ final class PendingCommit {
   final CompletableFuture<CommitResponse> response = new CompletableFuture<>();
 
   @Nullable LoadedCommit loaded;
-  BatchTracker.@Nullable StoredLookup batchLookup;
+  List<BatchTracker.StoredLookup> batchLookups = List.of();
   HistoryChecker.@Nullable Result historyCheck;
 
   /** Whether the head has been confirmed since the request arrived. */
@@ -35,11 +38,20 @@ final class PendingCommit {
     this.context = context;
   }
 
-  boolean hasBatch() {
-    return request.getRecord().hasEntry();
-  }
-
-  BatchKey getBatch() {
-    return request.getRecord().getEntry().getBatch();
+  /**
+   * Returns the keys that the request would add to the batch map of a table with {@code header}.
+   */
+  List<BatchKey> listBatchKeys(TableHeader header) {
+    if (!request.getRecord().hasEntry()) {
+      return List.of();
+    }
+    BatchKey key = request.getRecord().getEntry().getBatch();
+    long replacedIncarnation = request.getCreation().getReplacedIncarnation();
+    return replacedIncarnation == 0
+        ? List.of(BatchScopes.resolveKey(key, header))
+        : List.of(
+            key,
+            BatchScopes.resolveKey(
+                key.toBuilder().setIncarnation(replacedIncarnation).build(), header));
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
@@ -33,6 +34,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,19 +126,24 @@ final class Round {
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
-    if (!pending.hasBatch()) {
-      return null;
+    List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
+    if (!batches.isExact(keys, pending.batchLookups)) {
+      return Postponed.NEEDS_PREPARATION;
     }
-    BatchRecord original = acceptedBatches.get(pending.getBatch().toByteString());
-    if (original == null) {
-      original = batches.findCommitted(pending.getBatch(), pending.batchLookup);
-    }
-    if (original != null) {
-      return Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original);
-    }
-    return batches.isExact(pending.getBatch(), pending.batchLookup)
-        ? null
-        : Postponed.NEEDS_PREPARATION;
+    return batches
+        .findCommitted(keys, pending.batchLookups)
+        .or(() -> findAccepted(keys))
+        .map(
+            original ->
+                Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original))
+        .orElse(null);
+  }
+
+  private Optional<BatchRecord> findAccepted(List<BatchKey> keys) {
+    return keys.stream()
+        .map(key -> acceptedBatches.get(key.toByteString()))
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
@@ -254,7 +262,7 @@ final class Round {
     reservations.updateReservations(transition.getLeases());
   }
 
-  /** Answers with the record that has the request's batch key, as a retry would be answered. */
+  /** Answers with the last record, which is the data entry of a request that has several. */
   private Decision acceptRequest(CommitRequest request, LoadedCommit commit) {
     LogRecord requested = commit.record();
     if (FormatRules.startsWithUpgrade(request, transition.getHeader())) {
@@ -270,10 +278,7 @@ final class Round {
     Decision answer = null;
     for (LogRecord record :
         CompoundCommits.listRecords(request, requested, transition.getHeader().getVersion())) {
-      Decision accepted = acceptRecord(record, commit.rowIds());
-      if (record.getEntry().getBatch().equals(requested.getEntry().getBatch())) {
-        answer = accepted;
-      }
+      answer = acceptRecord(record, commit.rowIds());
     }
     return requireNonNull(answer);
   }
@@ -301,7 +306,8 @@ final class Round {
     if (entry.getData().getTransactionLeaseId() != 0) {
       reservations.updateReservations(transition.getLeases());
     }
-    acceptedBatches.put(entry.getBatch().toByteString(), TableVersion.createBatchRecord(entry));
+    BatchRecord batch = TableVersion.createBatchRecord(entry, header);
+    acceptedBatches.put(batch.getKey().toByteString(), batch);
     return Decision.acceptCommit(entry.getVersion());
   }
 

@@ -12,6 +12,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.RestoreList;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.TableState;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,7 +26,10 @@ final class BatchReader {
   static CompletableFuture<Void> addBatchFields(
       ReadRequest request, TableState state, LogReader log, ReadResponse.Builder response) {
     CompletableFuture<Void> added =
-        request.hasBatch() ? addBatch(state, request.getBatch(), response) : completedFuture(null);
+        request.hasBatch()
+            ? addBatch(
+                state, BatchScopes.resolveKey(request.getBatch(), state.getHeader()), response)
+            : completedFuture(null);
     return request.getIncludesRestores()
         ? added.thenCompose(unused -> listRestores(state, log)).thenAccept(response::setRestores)
         : added;

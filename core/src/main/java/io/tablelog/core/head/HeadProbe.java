@@ -25,6 +25,9 @@ public final class HeadProbe {
   /** A state unconfirmed for longer may be far behind, and one probe at a time catches up. */
   private static final Duration FOLLOWING_PERIOD = Duration.ofSeconds(2);
 
+  /** The store is trusted to keep a new object this long. A lifecycle rule takes a day or more. */
+  private static final Duration MINIMUM_OBJECT_LIFETIME = Duration.ofMinutes(1);
+
   private static final Duration CHANGING_PERIOD = Duration.ofMillis(500);
   private static final Duration TYPICAL_OBJECT_INTERVAL = Duration.ofMillis(60);
   private static final int MAXIMUM_WINDOW_SIZE = 32;
@@ -107,6 +110,11 @@ public final class HeadProbe {
         && Duration.ofNanos(scheduler.getNanoTime() - confirmedNanos).compareTo(period) < 0;
   }
 
+  /** Returns whether the state's successor may have been written and then lost. */
+  public boolean mayMissGap() {
+    return !isConfirmedWithin(MINIMUM_OBJECT_LIFETIME);
+  }
+
   /** Records that the state includes every object created before {@code startNanos}. */
   public synchronized void recordConfirmation(long startNanos) {
     if (!everConfirmed || startNanos - confirmedNanos > 0) {
@@ -138,7 +146,8 @@ public final class HeadProbe {
       windowSize = chooseWindowSize(startNanos);
     }
     Futures.observeOutcome(
-        Futures.callOperation(() -> follower.catchUp(windowSize)),
+        Futures.callOperation(
+            () -> mayMissGap() ? follower.catchUpBeyondGaps() : follower.catchUp(windowSize)),
         unused -> finishProbe(probeNumber, startNanos, null),
         failure -> finishProbe(probeNumber, startNanos, failure));
   }

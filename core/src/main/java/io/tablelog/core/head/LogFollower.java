@@ -135,10 +135,32 @@ public final class LogFollower {
 
   /** Advances to a state that was the head at some moment during this call. */
   CompletableFuture<Void> catchUp(int windowSize) {
+    return LogSearch.findHead(log, getState().getSequence(), windowSize)
+        .thenCompose(this::advanceTo);
+  }
+
+  /**
+   * Like {@link #catchUp}, but does not take a lost object for the head. Loads the table if
+   * necessary.
+   */
+  CompletableFuture<Void> catchUpBeyondGaps() {
     TableState current = state;
-    return current == null
-        ? LogHint.readHint(store).thenCompose(this::openLog)
-        : LogSearch.findHead(log, current.getSequence(), windowSize).thenCompose(this::advanceTo);
+    CompletableFuture<Long> hint = LogHint.readHint(store);
+    if (current == null) {
+      return hint.thenCompose(this::openLog);
+    }
+    return LogSearch.findHeadBeyondGaps(log, current.getSequence(), INITIAL_WINDOW_SIZE)
+        .thenCompose(found -> hint.thenCompose(hinted -> followHint(found, hinted)))
+        .thenCompose(this::advanceTo);
+  }
+
+  /** Continues the search from the hinted object, if it exists beyond {@code foundSequence}. */
+  private CompletableFuture<Long> followHint(long foundSequence, long hintedSequence) {
+    if (hintedSequence <= foundSequence) {
+      return completedFuture(foundSequence);
+    }
+    return LogSearch.findHeadBeyondGaps(log, hintedSequence - 1, INITIAL_WINDOW_SIZE)
+        .thenApply(sequence -> sequence < hintedSequence ? foundSequence : sequence);
   }
 
   private CompletableFuture<Void> openLog(long hintedSequence) {

@@ -1,4 +1,5 @@
 package io.tablelog.core.state;
+import io.tablelog.core.format.TableHeader;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -39,7 +40,7 @@ public final class LogTail {
     return batches;
   }
 
-  LogTail appendFile(LogFile file, List<Entry> entries) {
+  LogTail appendFile(LogFile file, List<Entry> entries, TableHeader header) {
     long stagedByteCount =
         entries.stream().mapToLong(entry -> countStagedBytes(entry.getData())).sum();
     return new LogTail(
@@ -47,7 +48,7 @@ public final class LogTail {
         new Summary(
             file.getSequence(),
             file.byteCount() + stagedByteCount,
-            entries.stream().map(TableVersion::createBatchRecord).toList()));
+            entries.stream().map(entry -> TableVersion.createBatchRecord(entry, header)).toList()));
   }
 
   LogTail removeThrough(long sequence) {

@@ -157,6 +157,9 @@ public final class StateTransition {
     if (entry.hasData()) {
       applyDataChange(entry.getData(), entry.getBatch().getWriterId());
     } else if (entry.hasDrop()) {
+      if (keptLeaseId != 0) {
+        BatchScopes.extendScope(header, entry.getVersion() + 1);
+      }
       leases.keySet().stream().filter(id -> id != keptLeaseId).toList().forEach(this::closeLease);
       keptLeaseId = 0;
       addToGarbageChain();

@@ -57,7 +57,11 @@ public record TableState(
       nextFiles = TableVersion.applyToFiles(nextFiles, entry);
     }
     return new TableState(
-        LogPosition.of(file), nextControl, nextFiles, base, tail.appendFile(file, entries));
+        LogPosition.of(file),
+        nextControl,
+        nextFiles,
+        base,
+        tail.appendFile(file, entries, nextControl.getHeader()));
   }
 
   /** Returns the same state, built on a {@code checkpoint} between the base and this position. */

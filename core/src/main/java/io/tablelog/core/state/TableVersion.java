@@ -5,11 +5,12 @@ import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.index.FileIndex;
 
 /** The definition, totals and files of one committed version. Immutable. */
 public record TableVersion(TableHeader header, FileIndex files) {
-  /** Returns the version after {@code entry}. Lease and retention fields are not advanced. */
+  /** Returns the version after {@code entry}. Lease, retention and batch fields are invalid. */
   public TableVersion applyEntry(Entry entry, long timestampMs) {
     TableHeader.Builder next = header.toBuilder();
     applyToHeader(next, entry, timestampMs);
@@ -17,9 +18,9 @@ public record TableVersion(TableHeader header, FileIndex files) {
   }
 
   /** Returns what the batch map holds for {@code entry}. */
-  public static BatchRecord createBatchRecord(Entry entry) {
+  public static BatchRecord createBatchRecord(Entry entry, TableHeaderOrBuilder header) {
     return BatchRecord.newBuilder()
-        .setKey(entry.getBatch())
+        .setKey(BatchScopes.resolveKey(entry.getBatch(), header))
         .setVersion(entry.getVersion())
         .setSourceId(entry.getSourceId())
         .build();
@@ -30,7 +31,8 @@ public record TableVersion(TableHeader header, FileIndex files) {
     header
         .setVersion(version)
         .setVersionTimestampMs(timestampMs)
-        .setBatchDigest(header.getBatchDigest() + BatchRuns.hashRecord(createBatchRecord(entry)));
+        .setBatchDigest(
+            header.getBatchDigest() + BatchRuns.hashRecord(createBatchRecord(entry, header)));
     switch (entry.getChangeCase()) {
       case DATA -> {
         addToTotals(header, entry.getData().getAdded(), 1);

@@ -70,7 +70,7 @@ public final class BatchIds {
     if (result.duplicate()) {
       StreamingQueries.advanceState();
     }
-    CommitReports.storeCommit(new Committed(result.version(), result.duplicate()));
+    CommitReports.storeCommit(new Committed(result.version(), result.duplicate(), result.undone()));
     return result;
   }
 

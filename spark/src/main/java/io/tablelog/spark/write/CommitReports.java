@@ -39,6 +39,8 @@ public final class CommitReports {
         "version",
         Long.toString(committed.version()),
         "duplicate",
-        Boolean.toString(committed.duplicate()));
+        Boolean.toString(committed.duplicate()),
+        "undone",
+        Boolean.toString(committed.undone()));
   }
 }

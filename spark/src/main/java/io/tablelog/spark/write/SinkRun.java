@@ -130,7 +130,7 @@ public final class SinkRun {
     }
     checkState(
         nextEpoch >= batch.epoch(),
-        "Table %s lacks the micro-batches %s to %s, which the checkpoint records as written. The table was dropped or replaced, or the checkpoint belongs to another sink. Use a new checkpoint location to write all input, or set a new writer-id to continue without those rows",
+        "Table %s lacks the micro-batches %s to %s, which the checkpoint records as written. The table was dropped, or the checkpoint belongs to another sink. Use a new checkpoint location to write all input, or set a new writer-id to continue without those rows",
         table.getName(),
         nextEpoch,
         batch.epoch() - 1);
