@@ -36,7 +36,10 @@ public record CleanupOptions(
         leaseGrace.compareTo(Duration.ZERO) > 0, "leaseGrace=%s is not positive", leaseGrace);
   }
 
-  public CleanupOptions withRetention(Duration value) {
+  /** Creates options without a {@code defaultRetention}. */
+public CleanupOptions(Optional<Duration> retention, boolean dryRun, boolean fullSweep, Duration leaseGrace) { this(retention, Optional.empty(), dryRun, fullSweep, leaseGrace); }
+
+public CleanupOptions withRetention(Duration value) {
     return new CleanupOptions(Optional.of(value), defaultRetention, dryRun, fullSweep, leaseGrace);
   }
 
