@@ -60,9 +60,11 @@ class InputRowsTest extends WarehouseTest {
     appendRows(table, List.of(1));
     RowSource empty = RowSource.ofFiles(List.of(writeFile("a.jsonl", "")));
     assertThatThrownBy(engine.overwriteRows(table, empty, "true")::commitWithoutBatchId)
-        .hasMessageContaining("a.jsonl is empty");
-    engine.mergeRows(table, empty, KEY).commitWithoutBatchId();
-    engine.appendRows(table, empty).commitWithoutBatchId();
+        .hasMessageContaining("a.jsonl: the file is empty");
+    BatchId batch = BatchId.of("export", 1);
+ assertThatThrownBy(() -> engine.mergeRows(table, empty, KEY).commitBatch(batch)).hasMessageContaining("a.jsonl: the file is empty");
+ assertThatThrownBy(() -> engine.appendRows(table, empty).commitBatch(batch)).hasMessageContaining("a.jsonl: the file is empty");
+ assertThat(table.findBatch(batch)).isEmpty();
     assertThat(readTable()).containsExactly("1");
     engine
         .overwriteRows(table, RowSource.ofFiles(List.of(writeFile("a.csv", "id\n"))), "true")

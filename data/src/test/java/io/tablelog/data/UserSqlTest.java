@@ -76,6 +76,40 @@ class UserSqlTest extends WarehouseTest {
     assertThat(readTable()).containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "k;note\n1.000;a\n",
+        "k\n1e0\n",
+        "title\nk,note\n1,a\n",
+        "k,note\n1,\"x\" \"y\"\n"
+      })
+  void refusesSubqueryFileThatLenientReaderWouldChange(String content) throws IOException {
+    String condition =
+        "id IN (SELECT k FROM %s)".formatted(quoteText(writeFile("keys.csv", content).toString()));
+    assertThatThrownBy(() -> engine.deleteRows(table, condition).commitWithoutBatchId())
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(readTable()).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void readsSubqueryFilesOnlyByName() throws IOException {
+    String file = quoteText(writeFile("keys.csv", "\ufeffk;note\r\n1;007\n\n;b\r\n").toString());
+    assertThatThrownBy(
+            () ->
+                engine
+                    .deleteRows(table, "id IN (SELECT k FROM read_csv(%s))".formatted(file))
+                    .commitWithoutBatchId())
+        .hasMessageContaining("name a CSV or Parquet file in quotes");
+    engine
+        .deleteRows(
+            table,
+            "id IN (SELECT k FROM %1$s WHERE note = '007' INTERSECT SELECT k FROM %1$s)"
+                .formatted(file))
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("2");
+  }
+
   @Test
   void refusesTryCastThatOptimizerWouldRemove() {
     assertThatThrownBy(() -> queryRows("FROM t WHERE TRY_CAST(id AS DATE) IS DISTINCT FROM NULL"))

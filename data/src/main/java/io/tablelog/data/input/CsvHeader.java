@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,10 @@ record CsvHeader(CsvDialect dialect, List<String> names, boolean hasQuotes, long
       CharMatcher.whitespace().or(CharMatcher.anyOf("\ufeff\"")).precomputed();
 
   /**
-   * Reads through the header, and takes the delimiter with which it names the most {@code columns}.
+   * Reads through the header, and takes the delimiter with which the most names satisfy {@code
+   * isColumn}.
    */
-  static CsvHeader readHeader(BufferedReader text, FieldIndex columns, InputOptions options)
+  static CsvHeader readHeader(BufferedReader text, Predicate<String> isColumn, InputOptions options)
       throws IOException {
     String line;
     long lineNumber = 0;
@@ -60,9 +62,7 @@ record CsvHeader(CsvDialect dialect, List<String> names, boolean hasQuotes, long
         lineNumber);
     return Collections.max(
         candidates,
-        Comparator.comparingLong(
-            header ->
-                header.names.stream().filter(name -> columns.findIndex(name) != null).count()));
+        Comparator.comparingLong(header -> header.names.stream().filter(isColumn).count()));
   }
 
   private static List<String> listDelimiters(InputOptions options) {

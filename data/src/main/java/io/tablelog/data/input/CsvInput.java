@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.input.CsvDialect.CsvRecord;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +18,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSV file with a header. The field of a nested column holds JSON. */
 record CsvInput(Path path, Schema schema, InputOptions options) implements Input.Rows {
+  static CsvInput openAsStrings(Path path) {
+    InputOptions options = InputOptions.DEFAULT;
+    CsvHeader header =
+        TextFiles.readText(
+            path,
+            options.encoding(),
+            text -> CsvHeader.readHeader(text, name -> !name.isBlank(), options));
+    List<Field> fields = new ArrayList<>();
+    for (String name : header.names()) {
+      if (!name.isBlank()) {
+        fields.add(new Field(fields.size() + 1, name.strip(), PrimitiveType.STRING, true));
+      }
+    }
+    return new CsvInput(path, new Schema(fields), options);
+  }
+
   @Override
   public String getName() {
     return path.toString();
@@ -30,7 +48,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
   private Columns readRecords(
       BufferedReader text, int threadCount, Consumer<@Nullable Object[]> sink) throws IOException {
     FieldIndex columns = new FieldIndex(schema.getFields());
-    CsvHeader header = CsvHeader.readHeader(text, columns, options);
+    CsvHeader header = CsvHeader.readHeader(text, name -> columns.findIndex(name) != null, options);
     int[] indexes = matchColumns(header, columns);
     Columns present = columns.requireColumns(indexes);
     TextParser fields = new TextParser(options, chooseNumberSyntax(header));

@@ -1,6 +1,7 @@
 package io.tablelog.data.input;
 
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Set;
@@ -22,6 +23,9 @@ public sealed interface Input {
 
   /** Rows that are parsed and converted in Java. */
   sealed interface Rows extends Input permits CsvInput, JsonLinesInput, JavaInput {
+    /** Returns the columns of each row. */
+    Schema schema();
+
     /**
      * Passes each row to {@code sink}, in order, on the calling thread and in bounded memory.
      *

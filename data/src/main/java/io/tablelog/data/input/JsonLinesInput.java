@@ -1,5 +1,6 @@
 package io.tablelog.data.input;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -60,6 +61,7 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
                   }
                   sink.accept(row.values());
                 });
+    checkArgument(rowCount > 0, "the file is empty, as after a failed export; omit it");
     return new Columns(
         selectColumns(index -> valueCounts[index] > 0),
         selectColumns(

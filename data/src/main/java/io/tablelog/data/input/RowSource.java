@@ -17,6 +17,12 @@ import java.util.function.Function;
  * The rows that a job adds to a table. They are read when the job runs, and again if it restarts.
  */
 public final class RowSource {
+  private enum Format {
+    PARQUET,
+    CSV,
+    JSON_LINES
+  }
+
   private final Function<Schema, List<Input>> opener;
 
   private RowSource(Function<Schema, List<Input>> opener) {
@@ -81,15 +87,38 @@ public final class RowSource {
     return opener.apply(schema);
   }
 
+  /** Opens Parquet files, or a CSV file as one string column for each name in its header. */
+  public static Input openWithoutSchema(Path path) {
+    return switch (chooseFormat(path, InputOptions.DEFAULT)) {
+      case PARQUET -> new Input.Parquet(path);
+      case CSV -> CsvInput.openAsStrings(requireFile(path));
+      case JSON_LINES ->
+          throw new IllegalArgumentException(
+              path + " has no header that names its columns; convert it to CSV or Parquet");
+    };
+  }
+
   private static Input openFile(Path path, Schema schema, InputOptions options) {
+    return switch (chooseFormat(requireFile(path), options)) {
+      case PARQUET -> new Input.Parquet(path);
+      case CSV -> new CsvInput(path, schema, options);
+      case JSON_LINES -> new JsonLinesInput(path, schema, options);
+    };
+  }
+
+  private static Path requireFile(Path path) {
     checkArgument(
         Files.isRegularFile(path), "%s does not exist or is not a regular local file", path);
+    return path;
+  }
+
+  private static Format chooseFormat(Path path, InputOptions options) {
     return switch (options.format().isEmpty()
         ? TextFiles.getFormatExtension(path)
         : options.format()) {
-      case "parquet", "parq", "pq" -> new Input.Parquet(path);
-      case "csv", "tsv", "txt" -> new CsvInput(path, schema, options);
-      case "jsonl", "ndjson", "json" -> new JsonLinesInput(path, schema, options);
+      case "parquet", "parq", "pq" -> Format.PARQUET;
+      case "csv", "tsv", "txt" -> Format.CSV;
+      case "jsonl", "ndjson", "json" -> Format.JSON_LINES;
       default ->
           throw new IllegalArgumentException(
               path + " does not end with .parquet, .csv, .tsv or .jsonl; specify its format");

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -91,20 +92,29 @@ final class ReadOnlyRules {
           "Queries and conditions can only read, so the table function %s() is refused; expected one of %s",
           name,
           Iterables.concat(GENERATOR_FUNCTIONS, FILE_FUNCTIONS));
-      checkArgument(fileAccessAllowed || !FILE_FUNCTIONS.contains(name), FILE_ACCESS_MESSAGE, name);
-    } else if (node.has("table_name")) {
-      // DuckDB takes both 'keys.csv' and the qualified name keys.csv for a file.
-      String name = node.path("table_name").asText();
-      boolean namesFile =
-          node.at("/qualified_name/path").size() > 1
-              || CharMatcher.anyOf("./\\").matchesAnyOf(name);
-      checkArgument(fileAccessAllowed || !namesFile, FILE_ACCESS_MESSAGE, name);
     }
+    findFileReader(node)
+        .ifPresent(name -> checkArgument(fileAccessAllowed, FILE_ACCESS_MESSAGE, name));
     String function = Ascii.toLowerCase(node.path("function_name").asText());
     checkArgument(
         !STATEFUL_FUNCTIONS.contains(function),
         "Queries and conditions can only read, so the function %s() is refused",
         function);
     node.forEach(child -> checkTree(child, fileAccessAllowed));
+  }
+
+  /** Returns the name of the function or table through which {@code node} itself reads files. */
+  static Optional<String> findFileReader(JsonNode node) {
+    if (node.path("type").asText().equals("TABLE_FUNCTION")) {
+      return Optional.of(Ascii.toLowerCase(node.at("/function/function_name").asText()))
+          .filter(FILE_FUNCTIONS::contains);
+    }
+    // DuckDB takes both 'keys.csv' and the qualified name keys.csv for a file.
+    return Optional.ofNullable(node.get("table_name"))
+        .map(JsonNode::asText)
+        .filter(
+            name ->
+                node.at("/qualified_name/path").size() > 1
+                    || CharMatcher.anyOf("./\\").matchesAnyOf(name));
   }
 }

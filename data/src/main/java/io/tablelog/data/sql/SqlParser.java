@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.data.engine.Session;
+import io.tablelog.data.staging.SubqueryFiles;
 import java.util.List;
 
 /** Converts between SQL and the JSON syntax tree of DuckDB's parser. */
@@ -60,7 +61,10 @@ final class SqlParser {
         : expression.findValue("column_names") == null;
   }
 
-  /** Returns the expression tree of a condition, which must not continue with other clauses. */
+  /**
+   * Returns the expression tree of a condition, which must not continue with other clauses. Loads
+   * the files that its subqueries name into {@code session}.
+   */
   static JsonNode parseCondition(Session session, String condition) {
     ObjectNode select = parseSelect(session, "SELECT 1 WHERE " + condition);
     JsonNode expression = select.path("where_clause");
@@ -68,7 +72,21 @@ final class SqlParser {
         select.putNull("where_clause").equals(parseSelect(session, "SELECT 1")),
         "Invalid SQL: '%s' is more than a condition",
         condition);
+    loadFiles(session, expression);
     return expression;
+  }
+
+  private static void loadFiles(Session session, JsonNode node) {
+    ReadOnlyRules.findFileReader(node)
+        .ifPresent(
+            name -> {
+              checkArgument(
+                  node.at("/qualified_name/path").size() == 1 && node.has("table_name"),
+                  "A statement cannot read files through '%s'; name a CSV or Parquet file in quotes, as in FROM 'keys.csv'",
+                  name);
+              SubqueryFiles.loadFile(session, name);
+            });
+    node.forEach(child -> loadFiles(session, child));
   }
 
   /** Returns the comma-separated SQL of {@code expressions}. */
