@@ -44,7 +44,8 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
     // is tablelog. Without a format, it has Spark's default provider and no SQL text.
     this.unmarkedSaveAsTable =
         "parquet".equalsIgnoreCase(info.properties().get(TableCatalog.PROP_PROVIDER))
-            && ((V2CreateTablePlan) statement).name().origin().sqlText().isEmpty();
+            && ((V2CreateTablePlan) statement).name().origin().sqlText().isEmpty()
+            && !WriterApi.WRITE_TO.isCaller();
   }
 
   @Override
@@ -87,10 +88,13 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
       checkOverwriteMode(definition, options);
     }
     if (options.overwritesPart() || (saveAsTable && !options.overwritesSchema())) {
+      // Under Spark Connect, an unmarked statement may also be a replacement without partitions.
+      boolean isAmbiguous =
+          unmarkedSaveAsTable && !options.overwritesPart() && !WriterApi.WRITE.isCaller();
       checkArgument(
-          info.partitions().length == 0
-              || TableDefinitions.hasSamePartitioning(definition, target.definition()),
-          "The write is not partitioned like table %s %s; omit partitionBy, or set overwriteSchema=true",
+          (info.partitions().length == 0 && !isAmbiguous)
+              || ReplacedDefinitions.hasSamePartitioning(definition, target.definition()),
+          "The write is not partitioned like table %s %s; name its partition columns, or set overwriteSchema=true",
           name,
           definition);
       if (WriteOptions.mergesSchema(rawOptions)) {
@@ -99,18 +103,20 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
                 SchemaEvolution.findChanges(definition.getSchema(), info.schema()));
       } else if (!options.overwritesPart()) {
         checkArgument(
-            TableDefinitions.hasCompatibleColumns(
+            ReplacedDefinitions.hasCompatibleColumns(
                 definition.getSchema(), target.definition().getSchema()),
             "The write does not have the columns of table %s %s; set mergeSchema=true or overwriteSchema=true",
             name,
             definition);
       }
-    } else if (!TableDefinitions.hasSameLayout(definition, target.definition())) {
+    } else if (ReplacedDefinitions.hasSameLayout(definition, target.definition())) {
+      existing = existing.withChanges(ReplacedDefinitions.findRemovals(definition, info));
+    } else {
       return Optional.empty();
     }
     return Optional.of(
         existing.withChanges(
-            TableDefinitions.findPropertyChanges(
+            ReplacedDefinitions.findPropertyChanges(
                 existing.getTableVersion().getDefinition(), info)));
   }
 

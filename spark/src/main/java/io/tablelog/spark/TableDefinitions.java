@@ -2,9 +2,6 @@ package io.tablelog.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -15,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
@@ -24,7 +20,6 @@ import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.types.ByteType;
 import org.apache.spark.sql.types.CharType;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataType$;
 import org.apache.spark.sql.types.ShortType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.VarcharType;
@@ -34,11 +29,11 @@ final class TableDefinitions {
   static final String PROVIDER = "tablelog";
 
   /** With a field id, the table property that holds a column's comment. */
-  private static final String COMMENT_PREFIX = "comment.";
+  static final String COMMENT_PREFIX = "comment.";
 
   private TableDefinitions() {}
 
-  private static Map<String, String> convertProperties(TableInfo info) {
+  static Map<String, String> convertProperties(TableInfo info) {
     Map<String, String> properties = TablePropertyRules.convertProperties(info.properties());
     String provider =
         Objects.requireNonNullElse(properties.remove(TableCatalog.PROP_PROVIDER), PROVIDER);
@@ -125,76 +120,6 @@ final class TableDefinitions {
                     definition.getProperties().get(COMMENT_PREFIX + field.id()),
                     null))
         .toArray(Column[]::new);
-  }
-
-  /**
-   * Returns whether rows of {@code replacement} can overwrite a table with no change to its
-   * definition.
-   */
-  static boolean hasSameLayout(TableDefinition existing, TableDefinition replacement) {
-    StructType existingSchema = SparkSchemas.toSparkSchema(existing.getSchema().getFields());
-    StructType newSchema = SparkSchemas.toSparkSchema(replacement.getSchema().getFields());
-    // The columns of a query are always nullable, so only an added NOT NULL is a change.
-    return existingSchema.sameType(newSchema)
-        && DataType$.MODULE$.equalsIgnoreNameAndCompatibleNullability(existingSchema, newSchema)
-        && hasSamePartitioning(existing, replacement);
-  }
-
-  /**
-   * Returns whether {@code input} has exactly the columns of {@code table}, in any order and
-   * possibly narrower.
-   */
-  static boolean hasCompatibleColumns(Schema table, Schema input) {
-    return table.getFields().size() == input.getFields().size()
-        && input.getFields().stream()
-            .allMatch(
-                field ->
-                    table
-                        .findField(field.name())
-                        .map(Field::type)
-                        .filter(
-                            type ->
-                                field.type().canWidenTo(type)
-                                    || SparkSchemas.toSparkType(field.type())
-                                        .sameType(SparkSchemas.toSparkType(type)))
-                        .isPresent());
-  }
-
-  static boolean hasSamePartitioning(TableDefinition existing, TableDefinition replacement) {
-    return Lists.transform(existing.getPartitionFields(), Field::name)
-        .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
-  }
-
-  /**
-   * Returns a definition that also has those properties of {@code replaced} that {@code info} does
-   * not set.
-   */
-  static TableDefinition createReplacement(TableDefinition replaced, TableInfo info) {
-    TableDefinition definition = createDefinition(info);
-    return definition.withProperties(
-        Maps.filterKeys(
-            replaced.getProperties(),
-            key ->
-                !key.startsWith(COMMENT_PREFIX) && !definition.getProperties().containsKey(key)));
-  }
-
-  /** Returns the changes that give {@code existing} the properties and comments of {@code info}. */
-  static TableChange[] findPropertyChanges(TableDefinition existing, TableInfo info) {
-    // Spark sets the owner in every statement.
-    Stream<TableChange> properties =
-        convertProperties(info).entrySet().stream()
-            .filter(property -> !property.getKey().equals(TableCatalog.PROP_OWNER))
-            .map(property -> TableChange.setProperty(property.getKey(), property.getValue()));
-    Stream<TableChange> comments =
-        Arrays.stream(info.columns())
-            .filter(column -> column.comment() != null)
-            .map(
-                column ->
-                    TableChange.updateColumnComment(
-                        new String[] {column.name()}, column.comment()));
-    return Stream.concat(properties, comments)
-        .filter(change -> !existing.applyChanges(convertChanges(existing, change)).equals(existing))
-        .toArray(TableChange[]::new);
   }
 
   static SchemaChange[] convertChanges(TableDefinition definition, TableChange... changes) {

@@ -145,6 +145,13 @@ public final class TablelogCatalog
   @Override
   public Table createTable(Identifier identifier, TableInfo info)
       throws TableAlreadyExistsException, NoSuchNamespaceException {
+    Optional<TableVersion> sink =
+        WriterApi.WRITE_STREAM.isCaller() ? findHead(identifier) : Optional.empty();
+    if (sink.isPresent()) {
+      ReplacedDefinitions.checkStreamPartitioning(
+          qualifyName(identifier), sink.get().getDefinition(), info);
+      return new TablelogTable(qualifyName(identifier), sink.get());
+    }
     TableDefinitions.checkDeclaredTypes(info);
     checkNamespace(identifier.namespace());
     try {
@@ -159,10 +166,12 @@ public final class TablelogCatalog
 
   /**
    * Ignores {@code max-staleness}, because the answer decides whether IF NOT EXISTS does its work.
+   * A stream's writer is told that its sink is absent, because it passes {@code partitionBy} only
+   * to {@link #createTable}.
    */
   @Override
   public boolean tableExists(Identifier identifier) {
-    return findHead(identifier).isPresent();
+    return !WriterApi.WRITE_STREAM.isCaller() && findHead(identifier).isPresent();
   }
 
   @Override
@@ -199,7 +208,7 @@ public final class TablelogCatalog
       Optional<TableVersion> replaced) {
     TableDefinition definition =
         replaced
-            .map(table -> TableDefinitions.createReplacement(table.getDefinition(), info))
+            .map(table -> ReplacedDefinitions.createReplacement(table.getDefinition(), info))
             .orElseGet(() -> TableDefinitions.createDefinition(info));
     return new StagedTablelogTable(
         qualifyName(identifier),

@@ -26,6 +26,17 @@ class GuideIT extends SparkFixture {
    */
   @Test
   void submitsWithOptionsOfShellExample() throws Exception {
+    submitStatements(Examples.readScript(PAGE));
+  }
+
+  @Test
+  void writesAfterAddJar() throws Exception {
+    String jar = "spark/target/tablelog-spark.jar";
+    submitStatements(
+        "setup='ADD JAR " + jar + "'\n" + Examples.readScript(PAGE).replace("--jars " + jar, ""));
+  }
+
+  private void submitStatements(String example) throws Exception {
     String sparkClassPath =
         Splitter.on(File.pathSeparator)
             .splitToStream(System.getProperty("java.class.path"))
@@ -40,12 +51,12 @@ class GuideIT extends SparkFixture {
           "${arguments[@]}" "$@" --master 'local[1]' --conf spark.ui.enabled=false \\
             --conf spark.driver.host=127.0.0.1 --conf spark.driver.bindAddress=127.0.0.1 \\
             --conf spark.sql.warehouse.dir=spark/target/spark-warehouse \\
-            --class io.tablelog.spark.SqlApplication spark-internal \\
+            --class io.tablelog.spark.SqlApplication spark-internal ${setup:+"$setup"} \\
             'CREATE TABLE lake.default.t AS SELECT id FROM range(100)' \\
             'SELECT sum(id) AS total FROM lake.default.t'
         }
         """
-            + Examples.readScript(PAGE).replace("/tmp/", directory + "/");
+            + example.replace("/tmp/", directory + "/");
 
     assertThat(Examples.runScript(script, Examples.REPOSITORY, command)).contains("| 4950|");
     assertThat(catalog.loadTable("t").getSnapshot().getRowCount()).isEqualTo(100);

@@ -102,6 +102,25 @@ class RerunTest extends SparkFixture {
   }
 
   @Test
+  void recognizesRerunOfInsertAfterReplacementWithOtherColumns() {
+    runBatch(1, "INSERT INTO t (id) VALUES (1)");
+    runBatch(2, "REPLACE TABLE t AS SELECT id, 'a' AS tag FROM t");
+    runBatch(1, "INSERT INTO t (id) VALUES (1)");
+    assertLastCommit(2, true);
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("1,a");
+  }
+
+  @Test
+  void reportsDuplicateThatRestoreUndid() {
+    runBatch(1, "INSERT INTO t VALUES (1)");
+    assertThat(spark.conf().get("spark.tablelog.lastCommit.undone")).isEqualTo("false");
+    catalog.loadTable("t").restoreVersion(1);
+    runBatch(1, "INSERT INTO t VALUES (1)");
+    assertLastCommit(2, true);
+    assertThat(spark.conf().get("spark.tablelog.lastCommit.undone")).isEqualTo("true");
+  }
+
+  @Test
   void keepsLaterAppendsWhenReplaceIsRerun() {
     for (String table : List.of("t", "created")) {
       String replace = "CREATE OR REPLACE TABLE " + table + " AS SELECT 1L AS id";

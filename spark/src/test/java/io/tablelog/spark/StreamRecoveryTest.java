@@ -61,8 +61,8 @@ class StreamRecoveryTest extends StreamFixture {
     assertThat(query.recentProgress())
         .extracting(progress -> progress.sink().metrics())
         .containsExactly(
-            Map.of("version", "2", "duplicate", "true"),
-            Map.of("version", "3", "duplicate", "false"));
+            Map.of("version", "2", "duplicate", "true", "undone", "false"),
+            Map.of("version", "3", "duplicate", "false", "undone", "false"));
   }
 
   @Test

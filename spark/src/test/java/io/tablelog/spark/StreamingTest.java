@@ -287,4 +287,13 @@ class StreamingTest extends StreamFixture {
         .awaitTermination();
     assertOutput("3");
   }
+
+  @Test
+  void refusesOtherPartitioningThanThatOfTheSink() throws Exception {
+    var writer = createWriter(readInput()).trigger(Trigger.AvailableNow());
+    assertThatThrownBy(() -> writer.partitionBy("id").toTable("output"))
+        .hasMessageContaining("partitioned by [id]");
+    writer.partitionBy("P").toTable("output").awaitTermination();
+    assertOutput("1", "2", "3");
+  }
 }

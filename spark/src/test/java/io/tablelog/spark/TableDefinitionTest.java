@@ -167,4 +167,29 @@ class TableDefinitionTest extends SparkFixture {
     assertThat(catalog.loadTable("t").getDefinition().getPartitionFields()).isEmpty();
     assertThat(queryRows("TABLE t")).containsExactly("1,a");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesThePartitioningThroughWriteToUsingParquet(boolean orCreate) throws Exception {
+    runSql("CREATE TABLE parts PARTITIONED BY (p) AS SELECT 1 id, 'a' p");
+    var writer = spark.table("parts").writeTo("parts").using("parquet");
+    if (orCreate) {
+      writer.createOrReplace();
+    } else {
+      writer.replace();
+    }
+    assertThat(catalog.loadTable("parts").getDefinition().getPartitionFields()).isEmpty();
+    assertThat(queryRows("TABLE parts")).containsExactly("1,a");
+  }
+
+  @Test
+  void removesConstraintsAndCommentsThatAReplacementLacks() {
+    runSql(
+        "CREATE TABLE strict (id INT NOT NULL COMMENT 'key', s ARRAY<STRUCT<a: INT>>, r STRUCT<b: INT NOT NULL>) COMMENT 'old'",
+        "REPLACE TABLE strict AS SELECT int(NULL) id, array(named_struct('a', 1)) s, named_struct('b', int(NULL)) r");
+    assertThat(queryRows("SELECT id, r.b FROM strict")).containsExactly("null,null");
+    assertThat(catalog.loadTable("strict").getDefinition().getProperties().values())
+        .doesNotContain("key", "old");
+    assertThat(queryRows("SELECT * FROM strict VERSION AS OF 1")).isEmpty();
+  }
 }

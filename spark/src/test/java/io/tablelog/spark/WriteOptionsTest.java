@@ -138,4 +138,13 @@ class WriteOptionsTest extends SparkFixture {
         .extracting(DataFile::getRowCount)
         .containsExactlyInAnyOrder(2L, 2L, 1L);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"size(items) > 1", "id = 2 OR id = NULL"})
+  void overwritesByConditionThatSparkCannotTranslate(String condition) {
+    runSql(
+        "CREATE TABLE lists AS FROM VALUES (1, array(1)), (2, array(1, 2)) v(id, items)",
+        "INSERT INTO lists REPLACE WHERE " + condition + " VALUES (2, array(7, 8))");
+    assertThat(queryRows("SELECT id, items[0] FROM lists")).containsExactlyInAnyOrder("1,1", "2,7");
+  }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.spark.write.HideOverwriteConditions;
 import org.apache.spark.sql.SparkSessionExtensions;
 
 /** Lists the rules. Unlike {@link TablelogExtensions}, it links only on a supported Spark. */
@@ -7,6 +8,7 @@ final class SessionRules {
   private SessionRules() {}
 
   static void injectRules(SparkSessionExtensions extensions) {
+    extensions.injectPreCBORule(session -> new HideOverwriteConditions());
     extensions.injectHintResolutionRule(session -> new RefuseStreamTimeTravel());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
     extensions.injectHintResolutionRule(session -> new CheckStatements());

@@ -60,7 +60,7 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
 
   static List<DataFile> collectFiles(WriterCommitMessage[] messages) {
     return Arrays.stream(messages)
-        .flatMap(message -> ((TaskWriter.WrittenFiles) message).files().stream())
+        .flatMap(message -> CommitMessages.decodeFiles(message).stream())
         .toList();
   }
 

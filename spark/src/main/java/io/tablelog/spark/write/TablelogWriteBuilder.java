@@ -42,7 +42,9 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
               (OverwriteByExpression)
                   DriverResources.getCurrent().findExecution().orElseThrow().optimizedPlan();
           return Overwrites.replaceRows(
-              target, new RowCondition(target.getSchema(), statement.deleteExpr()));
+              target,
+              new RowCondition(
+                  target.getSchema(), HideOverwriteConditions.getCondition(statement)));
         });
   }
 

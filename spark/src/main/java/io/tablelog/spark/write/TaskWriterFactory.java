@@ -19,12 +19,12 @@ public record TaskWriterFactory(
     implements DataWriterFactory, StreamingDataWriterFactory {
   @Override
   public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
-    return createWriter();
+    return new CommitMessages.EncodingWriter(createWriter());
   }
 
   @Override
   public DataWriter<InternalRow> createWriter(int partitionId, long taskId, long epochId) {
-    return createWriter();
+    return new CommitMessages.EncodingWriter(createWriter());
   }
 
   public TaskWriter createWriter() {

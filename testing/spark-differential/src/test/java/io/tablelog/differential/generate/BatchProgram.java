@@ -7,7 +7,6 @@ import io.tablelog.differential.run.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import org.apache.spark.sql.types.StructField;
 
 /** A program of batch statements on two tables. Each round changes a table and queries it. */
 public final class BatchProgram implements Program {
@@ -67,8 +66,7 @@ public final class BatchProgram implements Program {
     steps.addAll(
         choices.drawChance(rowChangePercent)
             ? List.of(generateRowChange(table, tables))
-            : generateOtherChange(
-                table, tables, states.get(table.name()).schema().apply(TableLayout.KEY)));
+            : generateOtherChange(table, tables));
     return steps;
   }
 
@@ -86,6 +84,7 @@ public final class BatchProgram implements Program {
 
   private List<Step> generateTable(String command, String name) {
     TableLayout table = schemas.generateLayout(name);
+    timeTravel.recordReplacement(name);
     return List.of(
         Definitions.createTable(command, table, choices.drawChance(20)),
         inserts.generateLoad(table),
@@ -106,8 +105,7 @@ public final class BatchProgram implements Program {
         : rowChanges.generateSubqueryDelete(table, other);
   }
 
-  private List<Step> generateOtherChange(
-      TableLayout table, List<TableLayout> tables, StructField key) {
+  private List<Step> generateOtherChange(TableLayout table, List<TableLayout> tables) {
     return choices.generateAny(
         () -> List.of(inserts.generateAppend(table, tables)),
         () -> List.of(inserts.generateOverwrite(table, tables)),
@@ -118,21 +116,28 @@ public final class BatchProgram implements Program {
         () ->
             List.of(
                 choices.drawChance(60)
-                    ? dataFrameWrites.generateSchemaMismatch(table)
+                    ? generateSchemaMismatch(table)
                     : merges.generateEvolvingMerge(table)),
-        () -> List.of(generateCreateAsSelect(table, tables, key)),
+        () -> List.of(generateCreateAsSelect(table, tables)),
         () -> generateRerun(table, tables),
         () -> generateAdministration(table));
   }
 
-  private Step generateCreateAsSelect(
-      TableLayout existing, List<TableLayout> tables, StructField key) {
-    // Unlike Delta's, a replacement with the same columns keeps their constraints and comments.
-    boolean canReuseLayout = key.nullable() && key.getComment().isEmpty();
+  private Step generateSchemaMismatch(TableLayout table) {
+    Step step = dataFrameWrites.generateSchemaMismatch(table);
+    if (step.action().code().contains("overwriteSchema")) {
+      timeTravel.recordReplacement(table.name());
+    }
+    return step;
+  }
+
+  private Step generateCreateAsSelect(TableLayout existing, List<TableLayout> tables) {
+
     TableLayout table =
-        choices.drawChance(30) && canReuseLayout
+        choices.drawChance(30)
             ? existing
             : schemas.generateLayout(choices.pickElement(TABLE_NAMES));
+    timeTravel.recordReplacement(table.name());
     return choices.drawChance(55)
         ? definitions.generateCreateAsSelect(table, tables)
         : dataFrameWrites.generateCreate(table, tables);

@@ -3,6 +3,7 @@ package io.tablelog.differential.generate;
 import io.tablelog.differential.run.Action;
 import io.tablelog.differential.run.Step;
 import java.util.List;
+import org.apache.spark.sql.types.BooleanType;
 import org.apache.spark.sql.types.DecimalType;
 
 /** Generates the forms of INSERT. */
@@ -75,10 +76,15 @@ final class Inserts {
   }
 
   private Step generatePartitionInsert(String mode, TableLayout table) {
-    if (!table.isPartitioned()) {
+    // Delta cannot overwrite a static partition of a boolean column.
+    List<Column> candidates =
+        table.partitionColumns().stream()
+            .filter(column -> mode.equals("INTO") || !(column.type() instanceof BooleanType))
+            .toList();
+    if (candidates.isEmpty()) {
       return createInsert(mode, "", table, sources.generateValuesClause(table));
     }
-    List<Column> constants = choices.pickSubset(table.partitionColumns(), 1, 2);
+    List<Column> constants = choices.pickSubset(candidates, 1, 2);
     // The clause accepts no cast.
     String clause =
         Column.joinColumns(

@@ -5,7 +5,9 @@ import io.tablelog.differential.run.Rows;
 import io.tablelog.differential.run.Step;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.spark.sql.SparkSession;
 
 /** Generates reads of earlier versions, whose numbers each engine keeps in session settings. */
@@ -16,6 +18,7 @@ final class TimeTravel {
   private final Choices choices;
   private final Expressions expressions;
   private final List<Bookmark> bookmarks = new ArrayList<>();
+  private final Set<Bookmark> replacedBookmarks = new HashSet<>();
   private int bookmarkCount;
 
   private record Bookmark(TableLayout table, String versionKey, String timeKey) {}
@@ -31,6 +34,13 @@ final class TimeTravel {
 
   void removeBookmarks(String table) {
     bookmarks.removeIf(bookmark -> bookmark.table().name().equals(table));
+  }
+
+  /** A replacement with another layout ends the history, so earlier versions may be refused. */
+  void recordReplacement(String table) {
+    bookmarks.stream()
+        .filter(bookmark -> bookmark.table().name().equals(table))
+        .forEach(replacedBookmarks::add);
   }
 
   Step addBookmark(TableLayout table) {
@@ -69,7 +79,9 @@ final class TimeTravel {
                     .formatted(table, bookmark.timeKey(), condition)),
             createRead(table, "versionAsOf", bookmark.versionKey(), condition),
             createRead(table, "timestampAsOf", bookmark.timeKey(), condition));
-    return Step.ofAction("time travel", action).withReference(byVersion);
+    return Step.ofAction("time travel", action)
+        .withReference(byVersion)
+        .allowRefusalIf(replacedBookmarks.contains(bookmark));
   }
 
   private static Action createRead(String table, String option, String key, String condition) {
