@@ -151,7 +151,8 @@ class TableCommandsTest {
     String[] restore = {
       "restore", "t", "--version", "2", "--writer-id", "rollback", "--batch", "1"
     };
-    assertThat(runner.runJson(restore).toString()).isEqualTo("{\"version\":4,\"duplicate\":false}");
+    assertThat(runner.runJson(restore).toString())
+        .isEqualTo("{\"version\":4,\"duplicate\":false,\"undone\":false}");
     assertThat(runner.runJson("describe", "t").get("row_count").asLong()).isEqualTo(3);
 
     assertThat(
@@ -165,7 +166,8 @@ class TableCommandsTest {
     assertThat(files.stream().filter(Files::exists))
         .containsExactlyInAnyOrderElementsOf(listFiles());
 
-    assertThat(runner.runJson(restore).toString()).isEqualTo("{\"version\":4,\"duplicate\":true}");
+    assertThat(runner.runJson(restore).toString())
+        .isEqualTo("{\"version\":4,\"duplicate\":true,\"undone\":false}");
     assertThat(runner.runCommand("restore", "t", "--version", "3").exitCode()).isIn(2, 3);
     assertThat(runner.runJson("describe", "t").get("version").asLong()).isEqualTo(4);
   }

@@ -48,10 +48,31 @@ public record LeaseInfo(
   }
 
   /** Describes a lease whose holder is unknown. */
- public LeaseInfo(long id, String owner, Duration timeout, Instant renewedAt, OptionalLong pinnedVersion, boolean marked, Optional<BoundPredicate> declaredPredicate, Optional<Instant> reservedUntil) {
- this(id, owner, Kind.UNKNOWN, "", "", "", timeout, renewedAt, pinnedVersion, marked, declaredPredicate, reservedUntil); }
+  public LeaseInfo(
+      long id,
+      String owner,
+      Duration timeout,
+      Instant renewedAt,
+      OptionalLong pinnedVersion,
+      boolean marked,
+      Optional<BoundPredicate> declaredPredicate,
+      Optional<Instant> reservedUntil) {
+    this(
+        id,
+        owner,
+        Kind.UNKNOWN,
+        "",
+        "",
+        "",
+        timeout,
+        renewedAt,
+        pinnedVersion,
+        marked,
+        declaredPredicate,
+        reservedUntil);
+  }
 
-static LeaseInfo of(Lease lease) {
+  static LeaseInfo of(Lease lease) {
     LeaseHolder holder = LeaseHolders.getHolder(lease);
     Reservation reservation = lease.getReservation();
     return new LeaseInfo(

@@ -1,7 +1,7 @@
 package io.tablelog.client;
-import static io.tablelog.client.TestFiles.appendBatch;
 
 import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendBatch;
 import static io.tablelog.client.TestFiles.appendFiles;
 import static io.tablelog.client.TestFiles.createFile;
 import static io.tablelog.client.TestFiles.hasTag;

@@ -49,6 +49,33 @@ class TransactionTest extends DirectModeFixture {
   }
 
   @Test
+  void isEitherAReaderOrACompaction() {
+    try (Transaction reader = table.beginTransaction();
+        Transaction compaction = table.beginTransaction()) {
+      reader.recordRead(hasTag("a"));
+      assertThatThrownBy(() -> reader.scanFilesForCompaction(hasTag("a")))
+          .hasMessageContaining("cannot become a compaction");
+      compaction.removeFiles(compaction.scanFilesForCompaction(hasTag("a")));
+      assertThatThrownBy(() -> compaction.recordRead(hasTag("a")))
+          .hasMessageContaining("cannot record reads");
+    }
+  }
+
+  @Test
+  void reportsTheLossOfARemovedFileOutsideItsReadSetWhenItAdvances() {
+    try (Transaction late = table.beginTransaction();
+        Transaction early = table.beginTransaction()) {
+      late.recordRead(hasTag("b"));
+      late.removeFiles(inputs);
+      early.removeFiles(inputs);
+      early.commitWithoutBatchId();
+      assertThat(late.advanceReadVersion())
+          .flatMap(Change::removedFiles)
+          .containsExactlyInAnyOrderElementsOf(inputs);
+    }
+  }
+
+  @Test
   void conflictsWithTheDropOfAFilteredColumn() {
     try (Transaction filtered = table.beginTransaction();
         Transaction unfiltered = table.beginTransaction()) {

@@ -47,6 +47,7 @@ class UnreliableServiceTest extends DirectModeFixture {
       new ConcurrentLinkedQueue<>();
   private final Queue<UnaryOperator<CompletableFuture<ReadResponse>>> readFaults =
       new ConcurrentLinkedQueue<>();
+  private Runnable beforeChangeRead = () -> {};
   private final AsyncCatalog unreliable =
       new AsyncCatalog(
           scheduler,
@@ -195,6 +196,18 @@ class UnreliableServiceTest extends DirectModeFixture {
     return attempt;
   }
 
+  @Test
+  void refusesToAdvanceAReadThatWasRecordedDuringTheAdvance() {
+    AsyncTransaction transaction = handle.beginTransaction().join();
+    appendFiles(table, "a", 1);
+    beforeChangeRead = () -> transaction.recordRead(hasTag("a"));
+
+    assertThatThrownBy(transaction.advanceReadVersion()::join)
+        .hasMessageContaining("was used while");
+    assertThatThrownBy(transaction.commitWithoutBatchId()::join)
+        .hasCauseInstanceOf(CommitConflictException.class);
+  }
+
   private DelayedRead delayNextRead() {
     DelayedRead read = new DelayedRead(new CompletableFuture<>(), new CompletableFuture<>());
     readFaults.add(
@@ -237,6 +250,7 @@ class UnreliableServiceTest extends DirectModeFixture {
     @Override
     public CompletableFuture<ChangesResponse> readChanges(
         ChangesRequest request, RequestContext context) {
+      beforeChangeRead.run();
       return pool.readChanges(request);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
@@ -62,9 +63,11 @@ class InputRowsTest extends WarehouseTest {
     assertThatThrownBy(engine.overwriteRows(table, empty, "true")::commitWithoutBatchId)
         .hasMessageContaining("a.jsonl: the file is empty");
     BatchId batch = BatchId.of("export", 1);
- assertThatThrownBy(() -> engine.mergeRows(table, empty, KEY).commitBatch(batch)).hasMessageContaining("a.jsonl: the file is empty");
- assertThatThrownBy(() -> engine.appendRows(table, empty).commitBatch(batch)).hasMessageContaining("a.jsonl: the file is empty");
- assertThat(table.findBatch(batch)).isEmpty();
+    assertThatThrownBy(() -> engine.mergeRows(table, empty, KEY).commitBatch(batch))
+        .hasMessageContaining("a.jsonl: the file is empty");
+    assertThatThrownBy(() -> engine.appendRows(table, empty).commitBatch(batch))
+        .hasMessageContaining("a.jsonl: the file is empty");
+    assertThat(table.findBatch(batch)).isEmpty();
     assertThat(readTable()).containsExactly("1");
     engine
         .overwriteRows(table, RowSource.ofFiles(List.of(writeFile("a.csv", "id\n"))), "true")

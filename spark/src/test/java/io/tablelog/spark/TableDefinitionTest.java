@@ -83,6 +83,16 @@ class TableDefinitionTest extends SparkFixture {
   @Test
   void createsATableOnlyTogetherWithItsRows() {
     String query = " AS SELECT run_hook(id) id FROM range(1)";
+    registerHook(
+        () -> {
+          throw new IllegalStateException("The task fails");
+        });
+    assertThatThrownBy(() -> runSql("CREATE TABLE IF NOT EXISTS rerun" + query))
+        .hasStackTraceContaining("The task fails");
+    registerHook(() -> {});
+    runSql("CREATE TABLE IF NOT EXISTS rerun" + query);
+    assertThat(queryRows("TABLE rerun")).containsExactly("0");
+
     registerHook(runConcurrently("CREATE TABLE t AS SELECT 7L id"));
     assertThatThrownBy(() -> runSql("CREATE OR REPLACE TABLE t" + query))
         .isInstanceOf(TableExistsException.class);

@@ -37,9 +37,12 @@ public record CleanupOptions(
   }
 
   /** Creates options without a {@code defaultRetention}. */
-public CleanupOptions(Optional<Duration> retention, boolean dryRun, boolean fullSweep, Duration leaseGrace) { this(retention, Optional.empty(), dryRun, fullSweep, leaseGrace); }
+  public CleanupOptions(
+      Optional<Duration> retention, boolean dryRun, boolean fullSweep, Duration leaseGrace) {
+    this(retention, Optional.empty(), dryRun, fullSweep, leaseGrace);
+  }
 
-public CleanupOptions withRetention(Duration value) {
+  public CleanupOptions withRetention(Duration value) {
     return new CleanupOptions(Optional.of(value), defaultRetention, dryRun, fullSweep, leaseGrace);
   }
 

@@ -1,5 +1,4 @@
 package io.tablelog.core.state;
-import io.tablelog.core.format.TableHeader;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -7,6 +6,7 @@ import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogFile;
 import java.util.ArrayList;
 import java.util.List;

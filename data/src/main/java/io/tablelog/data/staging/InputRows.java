@@ -80,34 +80,27 @@ public final class InputRows {
     WriteLimits.checkPartitionCount(definition, Long.parseLong(queryTexts(query).get(0)));
   }
 
-  /**
-   * Returns the columns that a merge updates, which every row must have. An empty input lacks none.
-   */
+  /** Returns the columns that a merge updates, which every row must have. */
   public Set<Field> getPresentFields() {
-    List<Part> named = parts.stream().filter(part -> !isEmptyText(part)).toList();
-    for (Part part : named) {
+    Part first = parts.get(0);
+    for (Part part : parts) {
       checkArgument(
           part.columns().ambiguous().isEmpty(),
           "%s: only some lines have the columns %s. Set --omitted-as-null to erase the omitted values, or merge lines with different columns separately to keep them",
           part.name(),
           part.columns().ambiguous().stream().map(Field::name).toList());
       checkArgument(
-          part.columns().equals(named.get(0).columns()),
+          part.columns().equals(first.columns()),
           "%s and %s have different columns",
-          named.get(0).name(),
+          first.name(),
           part.name());
     }
-    return named.isEmpty() ? Set.copyOf(schema.getFields()) : named.get(0).columns().present();
+    return first.columns().present();
   }
 
   /** Refuses input that cannot replace the rows for which the SQL {@code condition} is true. */
   public void checkReplacement(String condition) {
-    for (Part part : parts) {
-      checkArgument(
-          !isEmptyText(part),
-          "%s is empty, as after a failed export; use delete to remove rows without replacing them",
-          part.name());
-    }
+
     if (queryTexts(
             "SELECT 1 FROM (%s) WHERE %s IS NOT TRUE LIMIT 1".formatted(selectRows(), condition))
         .isEmpty()) {
@@ -126,12 +119,6 @@ public final class InputRows {
     }
     throw new IllegalArgumentException(
         location + " does not satisfy " + condition.replace("\n", ""));
-  }
-
-  /** Returns whether {@code part} has neither a header nor a row. */
-  private boolean isEmptyText(Part part) {
-    return part.columns().present().isEmpty()
-        && queryTexts("SELECT 1 FROM (" + part.query() + ") LIMIT 1").isEmpty();
   }
 
   /**

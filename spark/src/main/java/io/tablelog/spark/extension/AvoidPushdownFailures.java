@@ -1,5 +1,6 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.spark.read.FileTaskTable;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.CopyOnWriteOperation;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -29,7 +30,8 @@ final class AvoidPushdownFailures extends Rule<LogicalPlan> {
     return plan.exists(
             node ->
                 node instanceof DataSourceV2Relation relation
-                    && relation.table() instanceof VersionedTable)
+                    && (relation.table() instanceof VersionedTable
+                        || relation.table() instanceof FileTaskTable))
         ? protectFilters(plan)
         : plan;
   }

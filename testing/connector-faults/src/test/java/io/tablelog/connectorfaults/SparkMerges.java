@@ -88,7 +88,7 @@ final class SparkMerges implements FaultTarget {
             assertThat(application.drivers().getCopies())
                 .flatMap(driver -> driver.readOutput().lines().toList())
                 .filteredOn(line -> line.startsWith("version "))
-                .isSubsetOf("version " + events.getMergeVersion(merge)));
+                .containsOnly("version " + events.getMergeVersion(merge)));
   }
 
   private SparkApplication getLastApplication() {

@@ -23,6 +23,8 @@ final class Sessions {
         .config("spark.driver.host", "127.0.0.1")
         .config("spark.driver.bindAddress", "127.0.0.1")
         .config("spark.ui.enabled", false)
+        // Spark skips a cached batch by bounds that ignore NaN, whatever the format.
+        .config("spark.sql.inMemoryColumnarStorage.partitionPruning", false)
         .config("spark.sql.ui.explainMode", "simple")
         .config("spark.sql.ui.retainedExecutions", 10)
         .config("spark.sql.artifact.isolation.enabled", false)

@@ -44,5 +44,6 @@ public final class MergeJob {
         """
         MERGE INTO events e USING changes c ON e.p = c.p AND e.writer = c.writer AND e.id = c.id
         WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *""");
+    System.out.println("version " + spark.conf().get("spark.tablelog.lastCommit.version"));
   }
 }
