@@ -57,7 +57,7 @@ class HttpOverloadTest extends ServerFixture {
     for (Socket connection : connections) {
       connection.close();
     }
-    
+
     waitUntil(() -> readGauge("tablelog_pending_reads") == 0);
   }
 
@@ -81,7 +81,7 @@ class HttpOverloadTest extends ServerFixture {
       connections.add(sendPlan(LONG_FILTER));
     }
     // A response that fits in the socket's buffers is no longer pending.
-waitUntil(() -> readGauge("tablelog_pending_reads") > CONNECTION_COUNT / 2.0);
+    waitUntil(() -> readGauge("tablelog_pending_reads") > CONNECTION_COUNT / 2.0);
     return connections;
   }
 

@@ -46,11 +46,11 @@ class PeerSystemTest {
   }
 
   @Test
-  void deltaHistoryPassesChecker() throws InterruptedException {
+  void deltaHistoryPassesChecker() throws IOException, InterruptedException {
     checkPeer(new DeltaProvider());
   }
 
-  private static void checkPeer(SystemProvider provider) throws InterruptedException {
+  private static void checkPeer(SystemProvider provider) throws IOException, InterruptedException {
     Workload workload = Workload.parseJson(WORKLOAD);
     provider.checkSupported(workload);
     ObjectStore store = new MemoryObjectStore(InstantSource.system());

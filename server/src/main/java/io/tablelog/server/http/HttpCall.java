@@ -17,7 +17,10 @@ import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.Promise;
 
-/** One request. Its permit holds memory for its body before that is read, and for its response until that is written. */
+/**
+ * One request. Its permit holds memory for its body before that is read, and for its response until
+ * that is written.
+ */
 final class HttpCall {
   /** An estimate of a JSON tree's size, relative to its text. */
   private static final int DECODED_BYTES_PER_BYTE = 16;
@@ -73,7 +76,8 @@ final class HttpCall {
   }
 
   private CompletableFuture<HttpResponse> callEndpoint(HttpEndpoint endpoint, byte[] body) {
-    long byteCount = (long) body.length * DECODED_BYTES_PER_BYTE; if (byteCount > 0 && !permit.tryExecute(RequestClass.READ, table, byteCount)) {
+    long byteCount = (long) body.length * DECODED_BYTES_PER_BYTE;
+    if (byteCount > 0 && !permit.tryExecute(RequestClass.READ, table, byteCount)) {
       return completedFuture(OVERLOADED);
     }
     disconnectDetector.scheduleCheck();
