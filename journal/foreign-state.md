@@ -22,7 +22,11 @@ The search for the head stopped at the first absent key. With object 6 of 13 rem
 Listing the log on each open would be exact, but it is the slowest request, and would make reads depend on listings. The first window
 already requested 24 keys and ignored the answers after the first absence. It now continues from the last object found, and the replay reports
 what is missing. `ColdStartRoundsTest` passes with its unchanged limits of four rounds for a plan and six for an append. The open does wait for the slowest of the 24
-probes, beside the loading of the checkpoint. Later probes are unchanged, because a wider window would multiply the requests of linearizable reads.
+probes, beside the loading of the checkpoint. Later probes stay narrow, because a wider window would multiply the requests of linearizable reads.
+
+That left a process that was paused or idle while the gap formed: it wrote into the gap. Probing beside each create would notice only after the write, and a retry would then
+find its own object and be acknowledged. Probing before each create adds a round trip to every commit. So a process repeats the search of an open if it has not confirmed the
+head for a minute. It misses only an object that is lost within a minute of its creation, which is a store that is not durable.
 
 `verify` missed a lost object because opening the table had cached its copy from a pack. It now replays through a second cache, and lists the log.
 

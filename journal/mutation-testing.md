@@ -37,3 +37,30 @@ fill a page.
 A third run applied four test classes with the new tests to eight of the classes. It killed every mutant at 42 of the 99 conditions that had survivors there.
 Two of the others matter for safety. A stale batch lookup is one of the seeded bugs, which get more seeds. Rounding the store's time up to a second has no test; without it,
 a version or a lease expires up to one second early.
+
+## The classes that the first run missed
+
+A fourth run forced conditions and removed calls in these classes, after format version 2 and before deletion vectors. It used the faster engine, client and scenario
+tests and 60 seeds, on four machines of 8 cores. `CommitLoop` took the longest, about 17 minutes, because many of its mutants hang.
+
+| Class | Mutants | Killed | Timed out | Survived | Not covered |
+|---|---|---|---|---|---|
+| `CommitLoop` | 130 | 26 | 55 | 49 | 0 |
+| `RequestValidator` | 84 | 44 | 0 | 38 | 2 |
+| `FormatRules` | 81 | 61 | 0 | 20 | 0 |
+| `AsyncTransaction` | 52 | 34 | 0 | 18 | 0 |
+| `ChangePage` | 35 | 19 | 0 | 16 | 0 |
+| `LeaseAccess` | 23 | 0 | 0 | 2 | 21 |
+| `Reservations`, `CompoundCommits` | 14 | 11 | 0 | 3 | 0 |
+
+The survivors in `CommitLoop` change pacing or progress, or skip a check that the round repeats; the tests of contention were left out for their length. `LeaseAccess` is
+tested in the server's module, which was not in the run. A model classified these survivors as safety checks. PIT was not run again with their tests.
+
+| Check | Effect without it | New test |
+|---|---|---|
+| A storage failure is never reported as a malformed request | A commit that landed is reported as rejected. | `UnreliableServiceTest` |
+| A read is not recorded while the read version advances | A missed conflict | the same |
+| A transaction is a reader or a compaction, never both | A row change that no reader conflicts with | `TransactionTest` |
+| Advancing reports a removed file outside the read set | The job keeps an output whose input is gone. | the same |
+| Row counts of a compaction, keys of staged lists, import locations, the form of a creation, and unknown features | Lost rows, or a table that nobody can write | `RequestRulesTest` |
+| An old client may not restore, alter, create or expire a lease | It acts on state that it misreads. | the same |

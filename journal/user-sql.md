@@ -22,3 +22,10 @@ from an intended correlation. Each subquery is now bound alone first, and `EXIST
 Of 84 pairs of source and target types, 20 gave wrong rows for `TRY_CAST(x AS t) IS DISTINCT FROM NULL`. The first guess was
 statistics propagation, but disabling it changed nothing, while disabling the expression rewriter fixed all 20. That setting is also
 global. `IS NOT NULL` was right for every pair and means the same, so the faulty form is refused with that advice.
+
+## Files in a statement that changes a table
+
+DuckDB's reader took `1.000` for the key 1, skipped lines that it judged to be a title, and ran again in each round of a job. Such a file is now read once, by the parser for
+input, into a temporary table with the file's name, which DuckDB prefers to the file. Rewriting the syntax tree was the alternative, but the user's SQL would then have to survive
+being printed again. Leaving every column as text would break `id IN (SELECT ...)`, so a column gets a type if every value prints unchanged in it. JSON Lines has no header from which
+to take the columns, and is refused.

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.expression.Predicates;
@@ -24,6 +25,7 @@ import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableBackend;
+import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -206,6 +209,32 @@ class UnreliableServiceTest extends DirectModeFixture {
         .hasMessageContaining("was used while");
     assertThatThrownBy(transaction.commitWithoutBatchId()::join)
         .hasCauseInstanceOf(CommitConflictException.class);
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfTheStoreThrowsAnArgumentErrorAfterTheWrite() {
+    AtomicBoolean fails = new AtomicBoolean();
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    ObjectStore failing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              Object result = method.invoke(store, arguments);
+              if (fails.get() && method.getName().equals("createIfAbsent")) {
+                hasWritten.set(true);
+              }
+              return hasWritten.get() && result instanceof CompletableFuture
+                  ? failedFuture(new IllegalArgumentException("malformed response"))
+                  : result;
+            });
+    try (Catalog other = Catalog.builder().setObjectStore(failing).build();
+        Append append = other.loadTable("tags").beginAppend()) {
+      addFiles(append, "a", 1);
+      fails.set(true);
+      assertThatThrownBy(append::commitWithoutBatchId)
+          .isInstanceOf(CommitOutcomeUnknownException.class);
+    }
+    assertThat(listFiles(table)).hasSize(1);
   }
 
   private DelayedRead delayNextRead() {

@@ -58,7 +58,10 @@ class ReadinessTest extends ServerFixture {
   void isNotReadyIfItStartsWithInvalidCredentials() throws IOException {
     isRefusedKey = key -> true;
 
-    assertThat(fetchPath(startRefusedServer(), "/readyz").body()).contains("ExpiredToken");
+    TableServer server = startRefusedServer();
+    assertThat(fetchPath(server, "/readyz").body()).contains("ExpiredToken");
+    assertThat(fetchPath(server, "/iceberg/v1/namespaces/default/tables/" + TABLE).statusCode())
+        .isEqualTo(503);
   }
 
   @Test

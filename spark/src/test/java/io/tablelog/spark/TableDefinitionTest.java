@@ -83,12 +83,9 @@ class TableDefinitionTest extends SparkFixture {
   @Test
   void createsATableOnlyTogetherWithItsRows() {
     String query = " AS SELECT run_hook(id) id FROM range(1)";
-    registerHook(
-        () -> {
-          throw new IllegalStateException("The task fails");
-        });
-    assertThatThrownBy(() -> runSql("CREATE TABLE IF NOT EXISTS rerun" + query))
-        .hasStackTraceContaining("The task fails");
+    assertThatThrownBy(
+            () -> runSql("CREATE TABLE IF NOT EXISTS rerun AS SELECT 1 DIV id AS id FROM range(1)"))
+        .hasMessageContaining("DIVIDE_BY_ZERO");
     registerHook(() -> {});
     runSql("CREATE TABLE IF NOT EXISTS rerun" + query);
     assertThat(queryRows("TABLE rerun")).containsExactly("0");
