@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 public final class JobTimings {
   private static final String SCHEMA = "id bigint, tag string, email string, amount decimal(12, 2), seen timestamp, score double";
   private static final OperatingSystemMXBean PROCESS = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final int WARM_UP_COUNT = Integer.parseInt(System.getenv().getOrDefault("WARM_UP_COUNT", "0"));
   private static final Random RANDOM = new Random(1);
 
   private static Catalog catalog;
@@ -34,6 +35,8 @@ public final class JobTimings {
       measureTime("first 300 appends of 200 rows", () -> appendBatches(small, 300, 200));
       measureTime("next 300 appends of 200 rows", () -> appendBatches(small, 300, 200));
       measureCompaction("compact 600 files of 200 rows", small, CompactionOptions.DEFAULT);
+      appendBatches(small, WARM_UP_COUNT, 200);
+      measureTime("300 appends of 200 rows after " + WARM_UP_COUNT + " more", () -> appendBatches(small, 300, 200));
       Table large = catalog.createTable("large", TableDefinition.parseText(SCHEMA));
       measureTime("16 appends of 250,000 rows", () -> appendBatches(large, 16, 250_000));
       measureCompaction("compact 4 million rows", large, CompactionOptions.DEFAULT);

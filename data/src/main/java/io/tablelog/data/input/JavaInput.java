@@ -2,11 +2,15 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
+import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.parquet.format.ValueRules;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows)
     implements Input.Rows {
   private static final TextParser TEXT = new TextParser(InputOptions.DEFAULT, NumberSyntax.JSON);
+
+  /** About 30,000 years, a tenth of the range of a timestamp. */
+  private static final long MAX_COMMON_EPOCH_SECOND = 1_000_000_000_000L;
 
   @Override
   public String getName() {
@@ -54,6 +61,9 @@ record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows
   }
 
   private static @Nullable Object convertScalar(Type type, Object object) {
+    if (isCanonical(type, object)) {
+      return object;
+    }
     if (type == PrimitiveType.STRING && object instanceof CharSequence) {
       return TEXT.parseText(type, object.toString());
     }
@@ -63,6 +73,22 @@ record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows
     Value value = Value.of(type, object);
     ValueRules.checkValue(type, value);
     return value.toObject(type);
+  }
+
+  /** Recognizes the common values that need no conversion, without encoding them. */
+  private static boolean isCanonical(Type type, Object object) {
+    if (type instanceof DecimalType decimal) {
+      return object instanceof BigDecimal number
+          && number.scale() == decimal.scale()
+          && number.precision() <= decimal.precision();
+    }
+    if (object instanceof Instant instant) {
+      return type == PrimitiveType.TIMESTAMP
+          && Math.abs(instant.getEpochSecond()) < MAX_COMMON_EPOCH_SECOND
+          && instant.getNano() % 1000 == 0;
+    }
+    return (type == PrimitiveType.BIGINT && object instanceof Long)
+        || (type == PrimitiveType.INT && object instanceof Integer);
   }
 
   private static @Nullable Object convertFloatingPoint(Type type, Number number) {

@@ -1,5 +1,6 @@
 package io.tablelog.jobs.compaction;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
@@ -27,6 +28,9 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
   private static final int BUFFERS_PER_COPY = 3;
 
   private static final long MIN_BUFFER_BYTE_COUNT = 32 << 20;
+  private static final long MAX_BUFFER_BYTE_COUNT = 1 << 30;
+  private static final long TOTAL_BUFFER_BYTE_COUNT =
+      Runtime.getRuntime().maxMemory() / 2 / BUFFERS_PER_COPY;
 
   private final ObjectStore store;
   private final FileStores fileStores;
@@ -40,27 +44,29 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
       WriterOptions writerOptions,
       int maxThreadCount,
       ProgressListener progress) {
-    long totalBufferByteCount = Runtime.getRuntime().maxMemory() / 2 / BUFFERS_PER_COPY;
     this.store = store;
     this.fileStores = fileStores;
     this.progress = progress;
     this.threadCount =
         (int)
-            Longs.constrainToRange(totalBufferByteCount / MIN_BUFFER_BYTE_COUNT, 1, maxThreadCount);
-    this.writerOptions =
-        writerOptions.withMemoryByteCount(
-            Math.min(writerOptions.memoryByteCount(), totalBufferByteCount / threadCount));
+            Longs.constrainToRange(
+                TOTAL_BUFFER_BYTE_COUNT / MIN_BUFFER_BYTE_COUNT, 1, maxThreadCount);
+    this.writerOptions = writerOptions;
   }
 
   @Override
   public List<FileCopy> copyGroups(
       Transaction transaction, List<List<DataFile>> groups, CompactionOptions options) {
+    long bufferByteCount =
+        TOTAL_BUFFER_BYTE_COUNT / Ints.constrainToRange(groups.size(), 1, threadCount);
     FileCopier copier =
         new FileCopier(
             new TableReader(transaction.getDefinition(), store, fileStores),
             store,
             transaction.getFileAllocator()::allocatePath,
-            writerOptions.withTargetByteCount(options.targetByteCount()));
+            writerOptions
+                .withTargetByteCount(options.targetByteCount())
+                .withMemoryByteCount(Math.min(MAX_BUFFER_BYTE_COUNT, bufferByteCount)));
     Semaphore permits = new Semaphore(threadCount * SMALL_GROUPS_PER_THREAD, true);
     AtomicLong completedCount = new AtomicLong();
     return Transfers.runOnThreads(

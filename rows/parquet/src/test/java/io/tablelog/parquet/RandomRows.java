@@ -19,8 +19,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /** Generates rows of any schema, with runs, nulls, few and then many distinct values. */
-final class RandomRows {
-  static final String SCHEMA =
+public final class RandomRows {
+  public static final String SCHEMA =
       """
       id bigint not null, flag boolean, small int, single float, wide double, text string,
       bytes binary, day date, instant timestamp, clock timestamp_ntz, d9 decimal(9, 2),
@@ -35,11 +35,11 @@ final class RandomRows {
   private int distinctCount;
   private double nullShare;
 
-  RandomRows(long seed) {
+  public RandomRows(long seed) {
     random = new Random(seed);
   }
 
-  List<Object[]> createRows(List<Field> columns, int rowCount) {
+  public List<Object[]> createRows(List<Field> columns, int rowCount) {
     return TableFixture.createRows(
         rowCount,
         index -> {

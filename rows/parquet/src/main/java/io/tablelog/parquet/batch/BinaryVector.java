@@ -114,6 +114,15 @@ public final class BinaryVector extends ScalarVector {
   }
 
   @Override
+  public long getSortPrefix(int index) {
+    long prefix = 0;
+    for (int offset = offsets[index]; offset < offsets[index] + Long.BYTES; offset++) {
+      prefix = (prefix << Byte.SIZE) | (offset < offsets[index + 1] ? bytes[offset] & 0xFF : 0);
+    }
+    return type instanceof DecimalType ? prefix : prefix ^ Long.MIN_VALUE;
+  }
+
+  @Override
   Object decodeObject(int index) {
     if (type instanceof DecimalType decimal) {
       return new BigDecimal(getBigInteger(index), decimal.scale());

@@ -79,6 +79,15 @@ public final class LongVector extends ScalarVector {
   }
 
   @Override
+  public long getSortPrefix(int index) {
+    if (!type.isFloatingPoint()) {
+      return values[index];
+    }
+    long bits = Double.doubleToLongBits(getDouble(index) + 0.0);
+    return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+  }
+
+  @Override
   Object decodeObject(int index) {
     long value = values[index];
     if (type instanceof DecimalType decimal) {

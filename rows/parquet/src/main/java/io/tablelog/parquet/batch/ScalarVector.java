@@ -33,6 +33,9 @@ public abstract sealed class ScalarVector extends ColumnVector permits LongVecto
   /** Compares two values as {@link Value#compareTo} does. */
   public abstract int compareValues(int index, ScalarVector other, int otherIndex);
 
+  /** Returns a number that never decreases from a smaller value to a greater one. */
+  public abstract long getSortPrefix(int index);
+
   static long mixBits(long bits) {
     long product = (bits ^ (bits >>> 32)) * 0x9E3779B97F4A7C15L;
     return product ^ (product >>> 32);

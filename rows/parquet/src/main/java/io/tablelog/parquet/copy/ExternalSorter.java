@@ -1,11 +1,9 @@
 package io.tablelog.parquet.copy;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.RowBatch;
-import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
@@ -18,9 +16,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
 /** A stable merge sort of rows, which spills sorted runs to local Parquet files. */
@@ -30,12 +27,12 @@ final class ExternalSorter implements AutoCloseable {
   /** A merge holds a few row groups of each run in memory. */
   private static final int RUN_GROUP_BYTE_COUNT = 4 << 20;
 
-  /** The size of a boxed row index, and of the references to it during a sort. */
-  private static final int INDEX_BYTE_COUNT = 28;
+  /** What a sort needs for each row, if few rows have equal prefixes. */
+  private static final int INDEX_BYTE_COUNT = 16;
 
   private final TableReader reader;
   private final FileSchema schema;
-  private final int[] keyIndexes;
+  private final RowOrder order;
   private final WriterOptions options;
   private final List<Path> temporaryFiles = new ArrayList<>();
   private List<DataFile> runs = new ArrayList<>();
@@ -45,11 +42,12 @@ final class ExternalSorter implements AutoCloseable {
       TableReader reader, List<Field> columns, List<String> sortColumns, WriterOptions options) {
     this.reader = reader;
     this.schema = new FileSchema(columns);
-    this.keyIndexes =
-        sortColumns.stream()
-            .map(reader.getDefinition().getSchema()::getField)
-            .mapToInt(columns::indexOf)
-            .toArray();
+    this.order =
+        new RowOrder(
+            sortColumns.stream()
+                .map(reader.getDefinition().getSchema()::getField)
+                .mapToInt(columns::indexOf)
+                .toArray());
     this.options = options;
     this.buffer = new RowBatch(columns);
   }
@@ -85,10 +83,7 @@ final class ExternalSorter implements AutoCloseable {
   }
 
   private void sortBuffer(Consumer<RowBatch> sink) {
-    Integer[] order = new Integer[buffer.getRowCount()];
-    Arrays.setAll(order, index -> index);
-    Arrays.sort(order, (left, right) -> compareRows(buffer, left, buffer, right));
-    int[] indexes = Ints.toArray(Arrays.asList(order));
+    int[] indexes = order.sortRows(buffer);
     RowBatch output = new RowBatch(schema.getColumns());
     for (int start = 0; start < indexes.length; start += RowBatch.TARGET_ROW_COUNT) {
       output.appendSelection(
@@ -99,8 +94,9 @@ final class ExternalSorter implements AutoCloseable {
     buffer.clearRows();
   }
 
+  /** In each step, sorts the rows of all runs up to the earliest end of a current batch. */
   private void mergeRuns(List<DataFile> inputs, Consumer<RowBatch> sink) {
-    PriorityQueue<RunCursor> cursors = new PriorityQueue<>(this::compareCursors);
+    List<RunCursor> cursors = new ArrayList<>();
     for (DataFile run : inputs) {
       DataFileReader file = Transfers.awaitResult(reader.openFile(run, schema.getColumns()));
       RowBatch batch = file.readBatch();
@@ -108,18 +104,24 @@ final class ExternalSorter implements AutoCloseable {
         cursors.add(new RunCursor(cursors.size(), file, batch));
       }
     }
-    RowBatch output = new RowBatch(schema.getColumns());
     while (!cursors.isEmpty()) {
-      RunCursor cursor = cursors.remove();
-      output.appendRange(cursor.batch, cursor.rowIndex, cursor.rowIndex + 1);
-      if (cursor.advanceRow()) {
-        cursors.add(cursor);
+      RunCursor limit =
+          Collections.min(
+              cursors,
+              (left, right) -> compareToLastRow(left, left.batch.getRowCount() - 1, right));
+      for (RunCursor cursor : cursors) {
+        int start = cursor.rowIndex;
+        while (cursor.rowIndex < cursor.batch.getRowCount()
+            && compareToLastRow(cursor, cursor.rowIndex, limit) <= 0) {
+          cursor.rowIndex++;
+        }
+        buffer.appendRange(cursor.batch, start, cursor.rowIndex);
       }
-      // Flushing when an input batch ends keeps the output below the size of all input batches.
-      if (cursor.rowIndex == 0 || output.getRowCount() == RowBatch.TARGET_ROW_COUNT) {
-        sink.accept(output);
-        output.clearRows();
+      sortBuffer(sink);
+      if (limit.file.readBatch() == null) {
+        cursors.remove(limit);
       }
+      limit.rowIndex = 0;
     }
     inputs.forEach(run -> new File(run.getPhysicalPath()).delete());
   }
@@ -155,24 +157,10 @@ final class ExternalSorter implements AutoCloseable {
     }
   }
 
-  private int compareCursors(RunCursor left, RunCursor right) {
-    int order = compareRows(left.batch, left.rowIndex, right.batch, right.rowIndex);
-    return order != 0 ? order : Integer.compare(left.runIndex, right.runIndex);
-  }
-
-  private int compareRows(RowBatch left, int leftIndex, RowBatch right, int rightIndex) {
-    for (int keyIndex : keyIndexes) {
-      ScalarVector leftKeys = (ScalarVector) left.getColumn(keyIndex);
-      ScalarVector rightKeys = (ScalarVector) right.getColumn(keyIndex);
-      int order =
-          leftKeys.isNull(leftIndex) || rightKeys.isNull(rightIndex)
-              ? Boolean.compare(leftKeys.isNull(leftIndex), rightKeys.isNull(rightIndex))
-              : leftKeys.compareValues(leftIndex, rightKeys, rightIndex);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return 0;
+  private int compareToLastRow(RunCursor cursor, int rowIndex, RunCursor other) {
+    int result =
+        order.compareRows(cursor.batch, rowIndex, other.batch, other.batch.getRowCount() - 1);
+    return result != 0 ? result : Integer.compare(cursor.runIndex, other.runIndex);
   }
 
   private static final class RunCursor {
@@ -188,14 +176,6 @@ final class ExternalSorter implements AutoCloseable {
       this.runIndex = runIndex;
       this.file = file;
       this.batch = batch;
-    }
-
-    boolean advanceRow() {
-      if (++rowIndex < batch.getRowCount()) {
-        return true;
-      }
-      rowIndex = 0;
-      return file.readBatch() != null;
     }
   }
 }

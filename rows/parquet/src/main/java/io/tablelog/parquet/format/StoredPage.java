@@ -2,6 +2,7 @@ package io.tablelog.parquet.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32;
@@ -12,6 +13,8 @@ import org.apache.parquet.format.Util;
 
 /** A page of a column chunk, before decompression. */
 public record StoredPage(PageHeader header, byte[] body) {
+  private static final int MAX_PREALLOCATED_BYTE_COUNT = 8 << 20;
+
   /**
    * Reads the next page of {@code input}.
    *
@@ -19,8 +22,15 @@ public record StoredPage(PageHeader header, byte[] body) {
    */
   public static StoredPage readPage(InputStream input) throws IOException {
     PageHeader header = Util.readPageHeader(input);
-    byte[] body = input.readNBytes(header.getCompressed_page_size());
-    checkArgument(body.length == header.getCompressed_page_size(), "a page is truncated");
+    int length = header.getCompressed_page_size();
+    checkArgument(length >= 0, "a page has the size %s", length);
+    // Reading all of it at once saves a copy, but a damaged size must not exhaust the heap.
+    byte[] body = new byte[Math.min(length, MAX_PREALLOCATED_BYTE_COUNT)];
+    boolean isFilled = input.readNBytes(body, 0, body.length) == body.length;
+    if (body.length < length) {
+      body = Bytes.concat(body, input.readNBytes(length - body.length));
+    }
+    checkArgument(isFilled && body.length == length, "a page is truncated");
     if (header.isSetCrc()) {
       CRC32 checksum = new CRC32();
       checksum.update(body);
