@@ -91,6 +91,15 @@ class DeletionVectorTest extends WarehouseTest {
   }
 
   @Test
+  void copiesInputsWhoseVectorsGrewAfterPlanning() {
+    runInPhase("Compacting groups", () -> deleteIds(4, 5));
+
+    engine.createCompactor(table, CompactionOptions.DEFAULT).runPass();
+
+    assertThat(listFiles(table)).map(DataFile::getPhysicalRowCount).containsExactly(38L);
+  }
+
+  @Test
   void abandonsACopyThatLacksRestoredRows() {
     long version = table.getSnapshot().getVersion();
     deleteIds(0);
@@ -121,9 +130,13 @@ class DeletionVectorTest extends WarehouseTest {
   }
 
   private void runAfterCopy(Runnable action) {
+    runInPhase("Copying groups", action);
+  }
+
+  private void runInPhase(String expectedPhase, Runnable action) {
     progress =
         (phase, completedCount, totalCount) -> {
-          if (phase.equals("Copying groups")) {
+          if (phase.equals(expectedPhase)) {
             progress = ProgressListener.NONE;
             action.run();
           }

@@ -2,7 +2,6 @@ package io.tablelog.data.file;
 
 import static io.tablelog.data.engine.Sql.quoteName;
 import static io.tablelog.data.engine.Sql.quoteText;
-import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Table;
@@ -16,24 +15,19 @@ import io.tablelog.data.engine.Scalars;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.jobs.ProgressListener;
-import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
-/** Writes query results as data files of one commit, and uploads them. */
+/** Has DuckDB write query results as data files of one commit, and uploads them. */
 public final class DataFileWriter {
-  /** The column by which {@link #writeGroups} separates rows. */
-  public static final String GROUP_NUMBER = "__tablelog_group";
-
   private static final String PARTITION_PREFIX = "__tablelog_partition_";
   private static final int UPLOAD_CONCURRENCY = 32;
 
@@ -41,60 +35,25 @@ public final class DataFileWriter {
   private final ObjectStore store;
   private final TableDefinition definition;
   private final FileAllocator allocator;
-  private final long targetByteCount;
-  private final List<String> sortColumns;
 
   private record WrittenFile(Path path, long rowCount, Map<?, ?> partitionKeys) {}
 
-  /** Creates a writer of unsorted files of the default size. */
   public DataFileWriter(
       Session session, Table table, TableDefinition definition, FileAllocator allocator) {
-    this(session, table, definition, allocator, CompactionOptions.DEFAULT);
-  }
-
-  /** Creates a writer with the file size and the sort order of {@code options}. */
-  public DataFileWriter(
-      Session session,
-      Table table,
-      TableDefinition definition,
-      FileAllocator allocator,
-      CompactionOptions options) {
     this.session = session;
     this.store = table.getObjectStore();
     this.definition = definition;
     this.allocator = allocator;
-    this.targetByteCount = options.targetByteCount();
-    this.sortColumns = options.sortColumns();
   }
 
   /** Writes the rows of {@code query}, which has the table's columns and types. */
   public List<DataFile> writeRows(String query) {
-    return writeFiles(query, false, null).getOrDefault(0, List.of());
-  }
-
-  /**
-   * Writes rows that all belong to {@code partition}. This streams, whereas partitioning buffers.
-   */
-  public List<DataFile> writePartition(String query, Partition partition) {
-    return writeFiles(query, false, partition).getOrDefault(0, List.of());
-  }
-
-  /**
-   * Writes rows with different values of the extra column {@link #GROUP_NUMBER} to different files.
-   */
-  public Map<Integer, List<DataFile>> writeGroups(String query) {
-    return writeFiles(query, true, null);
-  }
-
-  private Map<Integer, List<DataFile>> writeFiles(
-      String query, boolean grouped, @Nullable Partition partition) {
-    List<Field> partitionFields = partition == null ? definition.getPartitionFields() : List.of();
     Path directory = session.createDirectory();
     try {
       List<WrittenFile> written =
           session
               .queryRows(
-                  formatCopy(query, grouped, partitionFields, directory.resolve("output")),
+                  formatCopy(query, directory.resolve("output")),
                   row ->
                       new WrittenFile(
                           Path.of(row.getString("filename")),
@@ -104,33 +63,18 @@ public final class DataFileWriter {
               .stream()
               .filter(file -> file.rowCount() > 0)
               .toList();
-      List<DataFile> files = uploadFiles(written, partition);
-      Map<Integer, List<DataFile>> filesByGroup = new HashMap<>();
-      for (int index = 0; index < files.size(); index++) {
-        int group =
-            grouped
-                ? Integer.parseInt(
-                    (String) requireNonNull(written.get(index).partitionKeys().get(GROUP_NUMBER)))
-                : 0;
-        filesByGroup.computeIfAbsent(group, unused -> new ArrayList<>()).add(files.get(index));
-      }
-      return filesByGroup;
+      return uploadFiles(written);
     } finally {
       Database.deleteDirectory(directory);
     }
   }
 
   /** Partitions by copies of the partition columns, so that the originals stay in the files. */
-  private String formatCopy(
-      String query, boolean grouped, List<Field> partitionFields, Path output) {
+  private String formatCopy(String query, Path output) {
     List<String> columns =
         new ArrayList<>(List.of(Sql.joinNames(definition.getSchema().getFields())));
     List<String> keys = new ArrayList<>();
-    if (grouped) {
-      columns.add(GROUP_NUMBER);
-      keys.add(GROUP_NUMBER);
-    }
-    for (Field field : partitionFields) {
+    for (Field field : definition.getPartitionFields()) {
       columns.add(
           Scalars.exportExpression(quoteName(field.name()), field.type())
               + " AS "
@@ -140,20 +84,17 @@ public final class DataFileWriter {
     }
     return """
         COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, COMPRESSION zstd, RETURN_STATS,
-          FIELD_IDS {%s}, FILE_SIZE_BYTES %s, FILENAME_PATTERN '{uuid}'%s%s)
+          FIELD_IDS {%s}, FILE_SIZE_BYTES %s, FILENAME_PATTERN '{uuid}'%s)
         """
         .formatted(
             String.join(", ", columns),
             query,
             quoteText(output.toString()),
             formatFieldIds(definition.getSchema().getFields()),
-            targetByteCount,
+            WriterOptions.DEFAULT.targetByteCount(),
             keys.isEmpty()
                 ? ""
-                : ", PARTITION_BY (" + String.join(", ", keys) + "), HIVE_FILE_PATTERN false",
-            sortColumns.isEmpty()
-                ? ""
-                : ", ORDER_BY (" + Sql.joinItems(sortColumns, Sql::quoteName) + ")");
+                : ", PARTITION_BY (" + String.join(", ", keys) + "), HIVE_FILE_PATTERN false");
   }
 
   public static String formatFieldIds(List<Field> fields) {
@@ -171,7 +112,7 @@ public final class DataFileWriter {
                     : Integer.toString(field.id())));
   }
 
-  private List<DataFile> uploadFiles(List<WrittenFile> written, @Nullable Partition partition) {
+  private List<DataFile> uploadFiles(List<WrittenFile> written) {
     AtomicLong completedCount = new AtomicLong();
     ProgressListener progress = session.getDatabase().getProgress();
     return Transfers.runConcurrently(
@@ -182,7 +123,7 @@ public final class DataFileWriter {
               FileRules.checkWrittenFile(local.path())
                   .describeFile(definition)
                   .setPath(allocator.allocatePath())
-                  .setPartition(partition == null ? parsePartition(local) : partition)
+                  .setPartition(parsePartition(local))
                   .build();
           return store
               .uploadFile(file.getPath(), local.path())

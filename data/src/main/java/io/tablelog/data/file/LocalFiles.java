@@ -11,7 +11,6 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
-import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.engine.Database;
@@ -50,13 +49,6 @@ public final class LocalFiles implements AutoCloseable {
   private final Map<DataFile, LocalFile> localFiles = new HashMap<>();
 
   private record ScanKey(Layout layout, boolean hasDeletedRows) {}
-
-  /** Makes all of {@code files} readable under {@code definition}. */
-  public LocalFiles(
-      Session session, Table table, TableDefinition definition, List<DataFile> files) {
-    this(
-        session, table, ScanScope.ofColumns(definition, definition.getSchema().getFields()), files);
-  }
 
   /** Makes {@code scope} of {@code files} readable. */
   public LocalFiles(Session session, Table table, ScanScope scope, List<DataFile> files) {
@@ -106,18 +98,13 @@ public final class LocalFiles implements AutoCloseable {
   public String selectRows(List<DataFile> files) {
     return files.isEmpty()
         ? Sql.selectNoRows(scope.definition().getSchema())
-        : selectRows(files, Map.of());
+        : unionScans(files, Map.of(), false);
   }
 
   /**
-   * Selects the live rows of one or more files, with extra columns whose values depend on the file.
+   * Selects the live rows of one or more files, with {@link #POSITION} and columns whose values
+   * depend on the file.
    */
-  public String selectRows(
-      List<DataFile> files, Map<String, ToIntFunction<DataFile>> extraColumns) {
-    return unionScans(files, extraColumns, false);
-  }
-
-  /** Like {@link #selectRows(List, Map)}, with the column {@link #POSITION}. */
   public String selectRowsWithPositions(
       List<DataFile> files, Map<String, ToIntFunction<DataFile>> extraColumns) {
     checkState(

@@ -7,7 +7,6 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
-import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.parquet.format.ValueRules;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -96,15 +96,11 @@ final class CompactionCommit {
   private List<Group> updateGroups(List<Group> groups, boolean mayWriteVectors) {
     List<Partition> partitions =
         groups.stream().map(group -> group.inputs().get(0).getPartition()).toList();
-    Map<String, DataFile> liveFiles =
-        Maps.uniqueIndex(
-            transaction.scanFilesForCompaction(
-                FileGroups.coverPartitions(transaction.getDefinition(), partitions)),
-            DataFile::getPhysicalPath);
+    Map<String, DataFile> liveFiles = scanLiveFiles(transaction, partitions);
     List<Group> updated = new ArrayList<>();
     List<FileCopy> changedCopies = new ArrayList<>();
     for (Group group : groups) {
-      if (listLiveInputs(group.copy(), liveFiles).equals(group.inputs())
+      if (listLiveFiles(group.copy().inputs(), liveFiles).equals(group.inputs())
           && hasSameLineage(group.copy(), liveFiles)) {
         updated.add(group);
       } else if (mayWriteVectors
@@ -124,16 +120,25 @@ final class CompactionCommit {
                   updated.add(
                       new Group(
                           copy,
-                          listLiveInputs(copy, liveFiles),
+                          listLiveFiles(copy.inputs(), liveFiles),
                           maskOutputs(copy, deleted, vectors))));
     }
     Transfers.awaitResult(vectors.uploadVectors());
     return updated;
   }
 
-  private static List<DataFile> listLiveInputs(FileCopy copy, Map<String, DataFile> liveFiles) {
-    return copy.inputs().stream()
-        .flatMap(input -> Stream.ofNullable(liveFiles.get(input.getPhysicalPath())))
+  /** Returns the files of {@code partitions}, and possibly others, by path. */
+  static Map<String, DataFile> scanLiveFiles(Transaction transaction, List<Partition> partitions) {
+    return Maps.uniqueIndex(
+        transaction.scanFilesForCompaction(
+            FileGroups.coverPartitions(transaction.getDefinition(), partitions)),
+        DataFile::getPhysicalPath);
+  }
+
+  /** Returns those of {@code files} whose paths are still live, with their current vectors. */
+  static List<DataFile> listLiveFiles(List<DataFile> files, Map<String, DataFile> liveFiles) {
+    return files.stream()
+        .flatMap(file -> Stream.ofNullable(liveFiles.get(file.getPhysicalPath())))
         .toList();
   }
 
@@ -154,7 +159,7 @@ final class CompactionCommit {
 
   /** Such a copy, which usually lost to another compaction, would be mostly deleted rows. */
   private static boolean isMostlyRemoved(FileCopy copy, Map<String, DataFile> liveFiles) {
-    return 2 * FileGroups.sumByteCounts(listLiveInputs(copy, liveFiles))
+    return 2 * FileGroups.sumByteCounts(listLiveFiles(copy.inputs(), liveFiles))
         <= FileGroups.sumByteCounts(copy.inputs());
   }
 

@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -239,12 +240,14 @@ public final class Compactor {
         // Only files that are live at the transaction's version are protected from cleanup.
         List<Partition> partitions =
             undeclared.stream().map(group -> group.get(0).getPartition()).toList();
-        Set<DataFile> liveFiles =
-            new HashSet<>(
-                transaction.scanFilesForCompaction(
-                    FileGroups.coverPartitions(transaction.getDefinition(), partitions)));
-        List<List<DataFile>> groups =
-            omitGroups(undeclared, group -> group, file -> !liveFiles.contains(file));
+        Map<String, DataFile> liveFiles = CompactionCommit.scanLiveFiles(transaction, partitions);
+        List<List<DataFile>> groups = new ArrayList<>();
+        for (List<DataFile> planned : undeclared) {
+          List<DataFile> current = CompactionCommit.listLiveFiles(planned, liveFiles);
+          if (current.size() >= Math.min(2, planned.size())) {
+            groups.add(current);
+          }
+        }
         if (!groups.isEmpty()) {
           // A transaction that declared its rewrite during the copy would have to redo the inputs.
           commitCopies(
