@@ -6,7 +6,9 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.extension.PlanRowChanges;
 import io.tablelog.spark.procedure.Procedures;
+import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
@@ -16,7 +18,6 @@ import io.tablelog.spark.write.CreationWrite.ExistingTableAction;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +27,6 @@ import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
 import org.apache.spark.sql.connector.catalog.ProcedureCatalog;
@@ -40,7 +40,6 @@ import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.execution.command.ExplainCommand;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
-import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * The Spark catalog of one warehouse. Its tables are in the namespace "default", and its procedures
@@ -95,6 +94,7 @@ public final class TablelogCatalog
   @Override
   public Table loadTable(Identifier identifier, Set<TableWritePrivilege> privileges)
       throws NoSuchTableException {
+    PlanRowChanges.ensureRegistered();
     return new TablelogTable(qualifyName(identifier), loadHead(identifier));
   }
 
@@ -240,19 +240,8 @@ public final class TablelogCatalog
     return loadTable(identifier);
   }
 
-  /**
-   * Spark resolves a cached table to the version that it cached. It refreshes that version after
-   * its own writes, but not after a procedure or a schema change.
-   */
   private void refreshCachedData(String tableName) {
-    SparkSession session = SparkSession.active();
-    session
-        .sharedState()
-        .cacheManager()
-        .recacheTableOrView(
-            session,
-            CollectionConverters.asScala(List.of(name, NAMESPACE, tableName)).toSeq(),
-            /* includeTimeTravel= */ false);
+    CachedTables.refreshTable(name, Identifier.of(new String[] {NAMESPACE}, tableName));
   }
 
   @Override

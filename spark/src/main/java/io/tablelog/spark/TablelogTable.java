@@ -1,11 +1,12 @@
 package io.tablelog.spark;
 
-import io.tablelog.core.schema.PortableNames;
-import io.tablelog.spark.read.FileColumn;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.spark.convert.Expressions;
+import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
-import io.tablelog.spark.write.CopyOnWriteOperation;
+import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.SinkRun;
 import io.tablelog.spark.write.TablelogWriteBuilder;
@@ -13,24 +14,22 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.MetadataColumn;
-import org.apache.spark.sql.connector.catalog.SupportsDeleteV2;
 import org.apache.spark.sql.connector.catalog.SupportsMetadataColumns;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
-import org.apache.spark.sql.connector.catalog.SupportsRowLevelOperations;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.catalog.TruncatableTable;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.IdentityTransform;
 import org.apache.spark.sql.connector.expressions.Transform;
-import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
-import org.apache.spark.sql.connector.write.RowLevelOperationBuilder;
-import org.apache.spark.sql.connector.write.RowLevelOperationInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -40,21 +39,26 @@ import org.jspecify.annotations.Nullable;
  * One version of a table. Because it reports that version, Spark moves all of a query's references
  * to the table to one new version just before it plans the query.
  */
-final class TablelogTable
+class TablelogTable
     implements SupportsRead,
         SupportsWrite,
-        SupportsRowLevelOperations,
-        SupportsDeleteV2,
+        TruncatableTable,
         SupportsMetadataColumns,
         SinkRun.SinkTable,
         VersionedTable {
   private final String name;
   private final TableVersion version;
+  private final boolean pinned;
   private final SinkRun sinkRun = new SinkRun();
 
   TablelogTable(String name, TableVersion version) {
+    this(name, version, false);
+  }
+
+  private TablelogTable(String name, TableVersion version, boolean pinned) {
     this.name = name;
     this.version = version;
+    this.pinned = pinned;
   }
 
   @Override
@@ -90,17 +94,19 @@ final class TablelogTable
 
   @Override
   public TablelogTable withChanges(TableChange... changes) {
-    return new TablelogTable(
-        name,
+    return pinVersion(
         version.withChanges(TableDefinitions.convertChanges(version.getDefinition(), changes)));
   }
 
-  /** Null with pending changes, because Spark would discard them when it moves to a new version. */
+  @Override
+  public TablelogTable pinVersion(TableVersion pinnedVersion) {
+    return new TablelogTable(name, pinnedVersion, true);
+  }
+
+  /** Spark does not move a table that reports no version. */
   @Override
   public @Nullable String version() {
-    return version.pendingChanges().isEmpty()
-        ? Long.toString(version.snapshot().getVersion())
-        : null;
+    return pinned ? null : Long.toString(version.snapshot().getVersion());
   }
 
   @Override
@@ -137,7 +143,7 @@ final class TablelogTable
 
   @Override
   public MetadataColumn[] metadataColumns() {
-    return new MetadataColumn[] {FileColumn.forSchema(version.getSchema())};
+    return HiddenColumn.describeColumns(version.getSchema());
   }
 
   @Override
@@ -153,20 +159,11 @@ final class TablelogTable
   }
 
   @Override
-  public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
-    // Spark would overwrite a column that has the name of one that its rewrite adds.
-    PortableNames.checkNoReservedNames(version.getSchema());
-    return () -> new CopyOnWriteOperation(version, info.command());
-  }
-
-  @Override
-  public boolean canDeleteWhere(Predicate[] conjuncts) {
-    return CopyOnWriteOperation.selectsWholeFiles(version, conjuncts);
-  }
-
-  @Override
-  public void deleteWhere(Predicate[] conjuncts) {
-    CopyOnWriteOperation.deleteWholeFiles(version, conjuncts);
+  public boolean truncateTable() {
+    var command =
+        new DeleteFromTable(Expressions.createRelation(version.getSchema()), Literal.TrueLiteral());
+    StatementRunner.runCommand(version, command, RedoPolicy.DEFAULT, Map.of());
+    return true;
   }
 
   @Override

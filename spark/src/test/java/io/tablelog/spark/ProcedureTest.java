@@ -29,10 +29,10 @@ class ProcedureTest extends SparkFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"10MB", "-1"})
+  @ValueSource(strings = {"10MB", "1b"})
   void upsertsOnceByKey(String broadcastThreshold) {
     runSql(
-        "SET spark.sql.autoBroadcastJoinThreshold=" + broadcastThreshold,
+        "SET spark.sql.maxBroadcastTableSize=" + broadcastThreshold,
         "CREATE TEMPORARY VIEW changes AS VALUES ('new', 1, 'b'), ('new', 3, 'b'), ('new', 4, 'a'), ('new', NULL, 'a') AS s(V, id, p)");
     List<DataFile> untouched =
         catalog.loadTable("t").getSnapshot().scanFiles(Predicates.equal("p", "c"));
@@ -73,8 +73,7 @@ class ProcedureTest extends SparkFixture {
   void rejectsInvalidSources() {
     Map.of(
             "SELECT 1 id, 'a' p, string(id) v FROM range(2)", "several rows with key [id] = [1]",
-            "SELECT 1 id, 'a' p", "CANNOT_FIND_DATA",
-            "SELECT * FROM lake.default.t", "reads the current version of the target")
+            "SELECT 1 id, 'a' p", "CANNOT_FIND_DATA")
         .forEach(
             (query, message) -> {
               runSql("CREATE OR REPLACE TEMPORARY VIEW changes AS " + query);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** MERGE, UPDATE and DELETE with sources and conditions that Spark alone would plan wrongly. */
+/** MERGE, UPDATE and DELETE with unusual sources, conditions and values. */
 class RowChangeTest extends SparkFixture {
   private static final AtomicLong NEXT_KEY = new AtomicLong();
 
@@ -84,15 +84,17 @@ class RowChangeTest extends SparkFixture {
     spark = createSessionWithoutExtension();
     SparkSession.setActiveSession(spark);
     registerKeyFunction();
-    runSql(UPSERT.formatted("", "SELECT id, 'new' v FROM (" + CHANGING_KEYS + " LIMIT 1)"));
-    assertCounts(7, 1);
-    assertThatThrownBy(() -> runSql("UPDATE t SET v = 'new' WHERE id IN (" + CHANGING_KEYS + ")"))
-        .hasMessageContaining("evaluate a subquery of this UPDATE twice");
-    runSql(UPSERT.formatted("WITH SCHEMA EVOLUTION", "SELECT 0L id, 'new' v, 5 added"));
-    assertThat(queryRows("SELECT id FROM t WHERE added = 5")).containsExactly("0");
+    runSql(
+        UPSERT.formatted("", "SELECT id, 'new' v FROM (" + CHANGING_KEYS + ")"),
+        "UPDATE t SET v = current_date() WHERE id IN (" + CHANGING_KEYS + ")",
+        "DELETE FROM t WHERE id = 7");
+    assertCounts(3, 4);
+    runSql(
+        UPSERT.formatted("WITH SCHEMA EVOLUTION", "SELECT 0L id, 'new' v, struct(1 a, 2 b) added"),
+        "UPDATE t SET added = struct(3 b, 4 a) WHERE id = 0");
+    assertThat(queryRows("SELECT id FROM t WHERE added.a = 4")).containsExactly("0");
     runSql("SET spark.databricks.delta.schema.autoMerge.enabled=true");
-    assertThatThrownBy(
-            () -> runSql(UPSERT.formatted("", "SELECT 0L id, 'new' v, 5 added, 6 other")))
+    assertThatThrownBy(() -> runSql(UPSERT.formatted("", "SELECT *, 6 other FROM t")))
         .hasMessageContaining("when Spark starts");
   }
 
@@ -100,7 +102,7 @@ class RowChangeTest extends SparkFixture {
   void explainsWithoutRunningOrAltering() {
     String source = "SELECT id, 'new' v, 1 added FROM (" + CHANGING_KEYS + ")";
     assertThat(queryRows("EXPLAIN " + UPSERT.formatted("", source)).get(0))
-        .contains("materialized query");
+        .contains("MergeIntoTable");
     runSql("EXPLAIN " + UPSERT.formatted("WITH SCHEMA EVOLUTION", source));
     assertThat(NEXT_KEY).hasValue(0);
     assertThat(spark.table("t").columns()).hasSize(2);
@@ -134,6 +136,18 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
+  void refreshesACachedTarget() {
+    runSql(
+        "CACHE TABLE t",
+        "UPDATE t SET v = 'new' WHERE id IN (SELECT max(id) FROM t)",
+        "DELETE FROM t WHERE id = 0",
+        UPSERT.formatted("", "SELECT 9 id, 'new' v"));
+    assertCounts(6, 2);
+    runSql("DELETE FROM t");
+    assertCounts(0, 0);
+  }
+
+  @Test
   void addsNoColumnIfTheMergeFails() {
     assertThatThrownBy(
             () ->
@@ -145,13 +159,96 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
-  void recordsTheReadsOfAMaterializedSource() {
+  void runsAgainIfASubqueryOnTheTargetChanged() {
     registerHook(runConcurrently("INSERT INTO t VALUES (100, 'old')"));
-    assertThatThrownBy(
-            () ->
-                runSql(
-                    "UPDATE t SET v = 'new' WHERE id = 0 AND 7 IN (SELECT max(run_hook(id)) FROM t)"))
-        .isInstanceOf(CommitConflictException.class);
+    runSql("UPDATE t SET v = 'new' WHERE id IN (SELECT max(run_hook(id)) FROM t)");
+    assertThat(queryRows("SELECT id FROM t WHERE v = 'new'")).containsExactly("100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id IN (%s)", "EXISTS (SELECT 1 FROM (%s) s WHERE s.id = t.id)"})
+  void catchesUpWithoutRunningASubqueryAgain(String condition) {
+    registerHook(runConcurrently("INSERT INTO t VALUES (1, 'late')"));
+    runSql(
+        "DELETE FROM t WHERE "
+            + condition.formatted("SELECT run_hook(id) id FROM (" + CHANGING_KEYS + ")"));
+    assertCounts(6, 0);
+    assertThat(NEXT_KEY).hasValue(2);
+  }
+
+  @Test
+  void runsAgainIfCompactionMovesThePositionsThatItRead() {
+    runSql("CREATE TABLE u AS SELECT 3 - id AS id FROM range(0, 4, 1, 1)");
+    registerHook(
+        runConcurrently("CALL lake.system.compact('u', sort_by => 'id', rewrite_all => true)"));
+    runSql("DELETE FROM u WHERE run_hook(_pos) = 0");
+    assertThat(queryRows("SELECT id FROM u")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void usesOneCurrentTimeInTheSourceAndInAllRounds() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (1, 'late')"));
+    runSql(
+        """
+        MERGE INTO t USING (SELECT run_hook(id) id, string(now()) v FROM range(10)) s ON t.id = s.id
+        WHEN MATCHED THEN UPDATE SET v = string(current_timestamp()) WHEN NOT MATCHED THEN INSERT *
+        """);
+    assertThat(queryRows("SELECT count(*), count(DISTINCT v) FROM t")).containsExactly("11,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"uuid()", "nullif(uuid(), '')", "s.id || '/' || monotonically_increasing_id()"})
+  void assignsNondeterministicValues(String value) {
+    runSql(
+        "SET spark.sql.files.maxPartitionBytes=1k",
+        "MERGE INTO t USING (SELECT id FROM range(16)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = %1$s WHEN NOT MATCHED THEN INSERT (id, v) VALUES (s.id, %1$s)"
+            .formatted(value));
+    assertThat(queryRows("SELECT count(*), count(DISTINCT v) FROM t")).containsExactly("16,16");
+  }
+
+  @Test
+  void runsCorrelatedSubqueriesInAllClauses() {
+    String merge =
+        """
+        MERGE INTO t USING (SELECT explode(array(%s)) id) s ON t.id = s.id
+        WHEN MATCHED AND s.id = 1 THEN DELETE
+        WHEN MATCHED AND s.id = 2 THEN UPDATE SET v = (SELECT string(count(*)) FROM range(9) r WHERE r.id < t.id)
+        WHEN NOT MATCHED AND s.id = 8 THEN INSERT (id, v) VALUES (s.id, 'inserted')
+        WHEN NOT MATCHED BY SOURCE AND t.id > 4 THEN DELETE
+        """;
+    assertThatThrownBy(() -> runSql(merge.formatted("3, 3")))
+        .hasStackTraceContaining("MERGE_CARDINALITY_VIOLATION");
+    runSql(merge.formatted("1, 2, 3, 8, 9"));
+    assertThat(queryRows("SELECT id, v FROM t"))
+        .containsExactlyInAnyOrder("0,old", "2,2", "3,old", "4,old", "8,inserted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "u.i = s.wide",
+        "u.d = s.zero",
+        "u.i = 1 AND int(u.number) = s.wide",
+        "u.text COLLATE UTF8_LCASE = s.text",
+        "u.list = array(s.zero)",
+        "u.i = s.wide OR u.text = s.text"
+      })
+  void matchesKeysAsSparkComparesThem(String condition) {
+    runSql(
+        "CREATE TABLE u AS SELECT *, array(d) list FROM VALUES (1, -0.0D, '1', 'a'), (2, 2D, 'x', 'b') AS (i, d, number, text)",
+        "CREATE TEMPORARY VIEW s AS SELECT * FROM VALUES (1L, 0D, 'A'), (4294967298L, 9D, 'Z') AS (wide, zero, text)",
+        "MERGE INTO u USING s ON " + condition + " WHEN MATCHED THEN DELETE");
+    assertThat(queryRows("SELECT i FROM u")).containsExactly("2");
+  }
+
+  @Test
+  void evaluatesConditionsWithTheSettingsOfTheSession() {
+    runSql(
+        "SET spark.sql.mapKeyDedupPolicy=LAST_WIN",
+        "SET spark.sql.files.maxPartitionBytes=1k",
+        "DELETE FROM t WHERE map_values(map(v, 0, v, id))[0] > 2");
+    assertCounts(3, 0);
   }
 
   /**
@@ -170,14 +267,13 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
-  void neverCopiesARowForEachOfItsMatches() {
-    String merge =
-        "MERGE INTO t USING (SELECT 1 id FROM range(%d)) s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE";
-    assertThatThrownBy(() -> runSql(merge.formatted(3)))
+  void allowsSeveralMatchesOnlyIfTheyAgree() {
+    String merge = "MERGE INTO t USING (SELECT id % 2 id FROM range(4)) s ON t.id = s.id WHEN ";
+    assertThatThrownBy(() -> runSql(merge + "MATCHED AND s.id = 0 THEN DELETE"))
         .hasStackTraceContaining("MERGE_CARDINALITY_VIOLATION");
-    assertThatThrownBy(() -> createSessionWithoutExtension().sql(merge.formatted(3)))
-        .hasMessageContaining("requires a MATCHED clause");
-    runSql(merge.formatted(1));
-    assertCounts(1, 0);
+    runSql(merge + "NOT MATCHED BY SOURCE THEN DELETE");
+    assertCounts(2, 0);
+    runSql(merge + "MATCHED THEN DELETE");
+    assertCounts(0, 0);
   }
 }

@@ -121,8 +121,6 @@ class WriteTest extends SparkFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        UPSERT,
-        MERGE + "WHEN NOT MATCHED THEN INSERT *",
         "INSERT INTO t SELECT * FROM (%s) WHERE id > (SELECT count(*) FROM t)",
         "INSERT INTO t SELECT * FROM (%s) WHERE id NOT IN (SELECT id FROM t WHERE p = 'a')"
       })

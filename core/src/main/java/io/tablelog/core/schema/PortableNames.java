@@ -24,11 +24,6 @@ public final class PortableNames {
     checkNoViolations(describeAmbiguousPaths(schema));
   }
 
-  /** Throws {@link IllegalArgumentException} if an engine would take a field for one of its own. */
-  public static void checkNoReservedNames(Schema schema) {
-    checkNoViolations(describeReservedNames(schema));
-  }
-
   static void checkSchema(Schema schema) {
     checkNoViolations(describeViolations(schema));
   }

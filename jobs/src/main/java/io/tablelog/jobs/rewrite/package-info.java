@@ -1,4 +1,4 @@
-/** Copy-on-write transactions that redo only what concurrent commits changed. */
+/** The limits within which a row change redoes what concurrent commits changed. */
 @NullMarked
 package io.tablelog.jobs.rewrite;
 

@@ -28,17 +28,22 @@ public final class InternalRows {
 
   /** Appends {@code row}, whose first columns have the types of {@code batch}. */
   public static void appendRow(RowBatch batch, InternalRow row) {
-    List<Field> fields = batch.getFields();
-    for (int ordinal = 0; ordinal < fields.size(); ordinal++) {
-      try {
-        appendValue(batch.getColumn(ordinal), row, ordinal);
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "Cannot write column '%s': %s".formatted(fields.get(ordinal).name(), e.getMessage()),
-            e);
-      }
+    for (int ordinal = 0; ordinal < batch.getFields().size(); ordinal++) {
+      appendColumn(batch, ordinal, row, ordinal);
     }
     batch.finishRows(1);
+  }
+
+  /** Appends the value at {@code ordinal} of {@code row} to one column of {@code batch}. */
+  public static void appendColumn(RowBatch batch, int columnIndex, InternalRow row, int ordinal) {
+    try {
+      appendValue(batch.getColumn(columnIndex), row, ordinal);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "Cannot write column '%s': %s"
+              .formatted(batch.getFields().get(columnIndex).name(), e.getMessage()),
+          e);
+    }
   }
 
   /** Appends the value at {@code ordinal} of a row or an array. */

@@ -10,15 +10,14 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
-import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.Or;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Strategy$;
-import scala.PartialFunction;
 import scala.util.Try;
 
 /**
@@ -64,25 +63,23 @@ public record RowCondition(Schema schema, Expression expression) {
 
   /** Returns a predicate that matches at least the rows that this condition matches. */
   public Predicate convertConservatively(Schema fileSchema) {
-    return expression instanceof And
-        ? Predicates.and(
-            Seqs.stream(expression.children())
-                .map(child -> new RowCondition(schema, child).convertConservatively(fileSchema))
-                .toList())
-        : convertExactly(fileSchema).orElse(Predicates.alwaysTrue());
+    if (!(expression instanceof And || expression instanceof Or)) {
+      return convertExactly(fileSchema).orElse(Predicates.alwaysTrue());
+    }
+    List<Predicate> operands =
+        Seqs.stream(expression.children())
+            .map(child -> new RowCondition(schema, child).convertConservatively(fileSchema))
+            .toList();
+    return expression instanceof And ? Predicates.and(operands) : Predicates.or(operands);
   }
 
-  /**
-   * Returns the condition over {@code columns}, one for each column of the table. It is never null.
-   */
+  /** Returns the condition over {@code columns}, one for each column of the table. */
   public Expression applyToColumns(List<? extends Expression> columns) {
-    return new EqualNullSafe(
-        expression.transformUp(
-            PartialFunction.fromFunction(
-                node ->
-                    node instanceof Attribute attribute
-                        ? columns.get(schema.getFields().indexOf(schema.getField(attribute.name())))
-                        : node)),
-        Literal.TrueLiteral());
+    return Expressions.transformNodes(
+        expression,
+        node ->
+            node instanceof Attribute attribute
+                ? columns.get(schema.getFields().indexOf(schema.getField(attribute.name())))
+                : node);
   }
 }

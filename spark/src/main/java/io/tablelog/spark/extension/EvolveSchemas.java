@@ -25,6 +25,7 @@ import org.apache.spark.sql.catalyst.plans.logical.UpdateAction;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateStarAction;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -41,6 +42,9 @@ import scala.jdk.javaapi.CollectionConverters;
  * an INT source.
  */
 final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.AnalyzerRule {
+  /** Marks a MERGE whose schema evolution this rule has applied. */
+  static final TreeNodeTag<Boolean> EVOLVED = new TreeNodeTag<>("tablelog.evolved");
+
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     if (plan instanceof MergeIntoTable merge
@@ -91,16 +95,19 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
             .toArray(StructField[]::new);
     LogicalPlan aliasedTarget =
         evolveTarget(target, new StructType(copiedColumns))
-            .map(evolved -> replaceLeaf(Relations.analyzePlan(merge.targetTable()), evolved))
+            .map(relation -> replaceLeaf(Relations.analyzePlan(merge.targetTable()), relation))
             .orElse(merge.targetTable());
-    return merge.copy(
-        aliasedTarget,
-        source,
-        merge.mergeCondition(),
-        matched,
-        notMatched,
-        merge.notMatchedBySourceActions(),
-        false);
+    LogicalPlan evolved =
+        merge.copy(
+            aliasedTarget,
+            source,
+            merge.mergeCondition(),
+            matched,
+            notMatched,
+            merge.notMatchedBySourceActions(),
+            false);
+    evolved.setTagValue(EVOLVED, true);
+    return evolved;
   }
 
   /** With schema evolution, a star stands for the columns of the source instead of the target. */

@@ -14,8 +14,9 @@ final class SessionRules {
     extensions.injectHintResolutionRule(session -> new CheckStatements());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
     extensions.injectHintResolutionRule(session -> new EvolveSchemas());
-    extensions.injectHintResolutionRule(session -> new CheckMergeCardinality());
-    extensions.injectPostHocResolutionRule(session -> new MaterializeSources());
+    extensions.injectResolutionRule(session -> new AlignAssignments());
+    extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());
+    extensions.injectPlannerStrategy(session -> new PlanRowChanges());
     extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());
   }
 }

@@ -21,7 +21,10 @@ final class SkipCommittedWrites extends SparkStrategy {
     for (int index = 0; index < plan.productArity(); index++) {
       if (plan.productElement(index) instanceof Some<?> field
           && field.get() instanceof RetryableWrite write) {
-        write.planRerun().map(CommittedWriteExec::new).ifPresent(plans::add);
+        write
+            .planRerun()
+            .map(action -> new DriverActionExec("CommittedWrite", action))
+            .ifPresent(plans::add);
       }
     }
     return CollectionConverters.asScala(plans).toSeq();

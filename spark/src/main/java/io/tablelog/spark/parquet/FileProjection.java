@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.convert.HiddenColumn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ final class FileProjection {
   StructType renameColumns(StructType requested) {
     StructType result = new StructType();
     for (StructField column : requested.fields()) {
-      Field field = definition.getSchema().getField(column.name());
+      Field field = HiddenColumn.resolveField(definition.getSchema(), column.name());
       Optional<String> name = findColumnName(field);
       DataType type = column.dataType();
       if (name.isPresent() && field.type().isNested()) {
@@ -127,6 +128,9 @@ final class FileProjection {
   private Optional<String> findName(Field field, List<String> storedNames) {
     if (hasFieldIds) {
       return Optional.ofNullable(namesById.get(field.id()));
+    }
+    if (HiddenColumn.ROW_ID.isField(field)) {
+      return Optional.empty();
     }
     int parentId = definition.getSchema().getParentId(field.id());
     return storedNames.stream()

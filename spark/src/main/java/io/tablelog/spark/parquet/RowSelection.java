@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
@@ -39,17 +40,9 @@ final class RowSelection implements Closeable {
   private final ParquetFileReader file;
   private final Queue<SelectedRows> remainingGroups = new ArrayDeque<>();
 
-  private record SelectedRows(int rowGroupIndex, RowRanges rows) {}
+  private final List<RowInterval> positions = new ArrayList<>();
 
-  /** The rows of one row group from index {@code start} up to, but excluding, {@code end}. */
-  record RowInterval(long start, long end) {
-    private RowRanges toRanges() {
-      // RowRanges has no public constructor, but can be made from the only page of an index.
-      OffsetIndexBuilder pages = OffsetIndexBuilder.getBuilder();
-      pages.add(0, 0, start);
-      return RowRanges.create(end, IntStream.of(0).iterator(), pages.build());
-    }
-  }
+  private record SelectedRows(int rowGroupIndex, RowRanges rows) {}
 
   /**
    * Selects rows of {@code file}, which has only row groups that are keys of {@code intervals}.
@@ -67,7 +60,7 @@ final class RowSelection implements Closeable {
         columns.getPaths().stream().map(ColumnPath::get).collect(Collectors.toSet());
     List<BlockMetaData> groups = file.getRowGroups();
     for (int index = 0; index < groups.size(); index++) {
-      RowRanges rows = requireNonNull(intervals.get(groups.get(index))).toRanges();
+      RowRanges rows = toRanges(requireNonNull(intervals.get(groups.get(index))));
       if (FilterCompat.isFilteringRequired(filter) && canSkipRows(groups.get(index))) {
         rows =
             RowRanges.intersection(
@@ -81,8 +74,26 @@ final class RowSelection implements Closeable {
       }
       if (rows.rowCount() > 0) {
         remainingGroups.add(new SelectedRows(index, rows));
+        long groupStart = groups.get(index).getRowIndexOffset();
+        rows.getRanges()
+            .forEach(
+                range ->
+                    positions.add(
+                        new RowInterval(groupStart + range.from, groupStart + range.to + 1)));
       }
     }
+  }
+
+  /** RowRanges has no public constructor, but can be made from the only page of an index. */
+  private static RowRanges toRanges(RowInterval rows) {
+    OffsetIndexBuilder pages = OffsetIndexBuilder.getBuilder();
+    pages.add(0, 0, rows.start());
+    return RowRanges.create(rows.end(), IntStream.of(0).iterator(), pages.build());
+  }
+
+  /** Returns the positions of the selected rows in the file. */
+  List<RowInterval> getPositions() {
+    return positions;
   }
 
   /**

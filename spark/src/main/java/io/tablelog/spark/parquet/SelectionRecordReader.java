@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.execution.datasources.parquet.SpecificParquetRecordReaderBase;
 import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
 
 /** Spark's vectorized decoder on a {@link RowSelection}. Spark itself splits only by row group. */
-final class SelectionRecordReader extends VectorizedParquetRecordReader {
+public final class SelectionRecordReader extends VectorizedParquetRecordReader {
   private static final String REBASE_MODE = "CORRECTED";
+
+  private List<RowInterval> positions = List.of();
 
   SelectionRecordReader(int batchRowCount) {
     super(null, REBASE_MODE, "UTC", REBASE_MODE, "UTC", false, batchRowCount);
@@ -19,6 +22,11 @@ final class SelectionRecordReader extends VectorizedParquetRecordReader {
   /** Returns the file's columns that the initialized reader decodes. */
   MessageType getRequestedSchema() {
     return requestedSchema;
+  }
+
+  /** Returns the positions in the file of the rows that the batches have. */
+  public List<RowInterval> getPositions() {
+    return positions;
   }
 
   /** Replaces the input of the initialized reader, which must not have read a batch. */
@@ -43,6 +51,7 @@ final class SelectionRecordReader extends VectorizedParquetRecordReader {
     } catch (ReflectiveOperationException e) {
       throw new IOException("This Spark version has an incompatible Parquet reader", e);
     }
+    positions = selection.getPositions();
     totalRowCount = selection.getRemainingRowCount();
   }
 }

@@ -32,7 +32,6 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFilters;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
-import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
 import org.apache.spark.sql.internal.LegacyBehaviorPolicy;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
@@ -60,7 +59,7 @@ public final class VectorizedFileReader {
   /**
    * Returns a reader of batches of the rows of a split. Adjacent byte ranges have adjacent rows.
    */
-  public static VectorizedParquetRecordReader openReader(
+  public static SelectionRecordReader openReader(
       Request request, DataFile file, SeekableInputStream stream, long offset, long length)
       throws IOException, InterruptedException {
     Configuration configuration = ParquetConfigurations.createConfiguration();

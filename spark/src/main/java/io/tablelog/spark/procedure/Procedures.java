@@ -21,8 +21,11 @@ import io.tablelog.spark.procedure.SqlProcedure.Arguments;
 import io.tablelog.spark.procedure.SqlProcedure.Result;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
+import io.tablelog.spark.statement.StatementRunner;
+import io.tablelog.spark.write.BatchIds;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.types.DataTypes;
@@ -87,12 +90,11 @@ public final class Procedures {
                 .findText("max_rounds")
                 .map(Integer::parseInt)
                 .orElse(RedoPolicy.DEFAULT.maxRoundCount()));
-    return arguments.commitJob(
-        new SparkMergeJob(
-            warehouse.loadHead(arguments.getText("table")),
-            arguments.getText("source"),
-            arguments.getNames("key"),
-            policy));
+    TableVersion head = warehouse.loadHead(arguments.getText("table"));
+    LogicalPlan command =
+        Upserts.createCommand(head, arguments.getText("source"), arguments.getNames("key"));
+    return Result.describeJob(
+        StatementRunner.runCommand(head, command, policy, arguments.toOptions()));
   }
 
   private static Result compactFiles(Warehouse warehouse, Arguments arguments) {
@@ -144,6 +146,6 @@ public final class Procedures {
           ImportJob.createTableAndJob(
               warehouse.getCatalog(), tableName, stores, location, inspector);
     }
-    return arguments.commitJob(job);
+    return Result.describeJob(BatchIds.commitJob(job, arguments.toOptions()));
   }
 }

@@ -3,12 +3,10 @@ package io.tablelog.spark.procedure;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
-import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.session.Warehouse;
-import io.tablelog.spark.write.BatchIds;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -59,11 +57,16 @@ record SqlProcedure(
           .splitToList(findText(parameter).orElse(""));
     }
 
-    /** Runs {@code job} under the batch id of the arguments, or else of the session. */
-    Result commitJob(Job job) {
+    /** Returns the arguments as write options, among which those of a batch id. */
+    Map<String, String> toOptions() {
       Map<String, String> options = new HashMap<>();
       values.forEach((parameter, value) -> options.put(parameter.replace('_', '-'), value));
-      JobResult result = BatchIds.commitJob(job, options);
+      return options;
+    }
+  }
+
+  record Result(String columns, Object... values) implements LocalScan {
+    static Result describeJob(JobResult result) {
       return new Result(
           "version BIGINT, duplicate BOOLEAN, added_file_count BIGINT, removed_file_count BIGINT, round_count INT",
           result.version(),
@@ -72,9 +75,7 @@ record SqlProcedure(
           result.removed().fileCount(),
           result.roundCount());
     }
-  }
 
-  record Result(String columns, Object... values) implements LocalScan {
     @Override
     public StructType readSchema() {
       return StructType.fromDDL(columns);

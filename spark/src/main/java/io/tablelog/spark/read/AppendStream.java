@@ -17,7 +17,9 @@ import io.tablelog.spark.session.TableVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
@@ -192,10 +194,22 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
         table.readChanges(
             Math.min(afterVersion.get(), end.version), end.version, Predicates.alwaysTrue())) {
       if (readsCommit(change.entry())) {
-        files.addAll(change.addedFiles());
+        files.addAll(listFilesWithNewRows(change));
       }
     }
     return files;
+  }
+
+  /** Omits each file that is added again only because its deletion vector has grown. */
+  private static List<DataFile> listFilesWithNewRows(Change change) {
+    Map<String, Long> previousRowCounts =
+        change.removedFiles().stream()
+            .collect(Collectors.toMap(DataFile::getPhysicalPath, DataFile::getLiveRowCount));
+    return change.addedFiles().stream()
+        .filter(
+            file ->
+                file.getLiveRowCount() > previousRowCounts.getOrDefault(file.getPhysicalPath(), 0L))
+        .toList();
   }
 
   /** Returns {@link StreamOffset#afterVersion} of {@code end}, which the first release omitted. */

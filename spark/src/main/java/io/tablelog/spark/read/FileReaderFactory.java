@@ -1,6 +1,9 @@
 package io.tablelog.spark.read;
 
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.parquet.VectorizedFileReader;
 import io.tablelog.spark.session.TableFiles;
 import io.tablelog.spark.session.TableVersion;
@@ -13,6 +16,7 @@ import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
@@ -21,27 +25,34 @@ import org.apache.spark.sql.vectorized.ColumnarBatch;
  * Creates the readers of a scan. Partition columns and the file column are constants from the log,
  * because imported files do not contain them.
  *
+ * @param readsPositions whether a column of {@code readSchema} depends on the position of its row
  * @param request the columns that are read from the files
  */
 record FileReaderFactory(
-    TableFiles table, StructType readSchema, VectorizedFileReader.Request request)
+    TableFiles table,
+    StructType readSchema,
+    boolean readsPositions,
+    VectorizedFileReader.Request request)
     implements PartitionReaderFactory {
 
   static FileReaderFactory createFactory(
       TableVersion version, StructType readSchema, List<Filter> filters) {
     TableDefinition definition = version.getDefinition();
-    StructType storedColumns =
-        new StructType(
-            Arrays.stream(readSchema.fields())
-                .filter(
-                    column ->
-                        definition
-                            .getSchema()
-                            .findField(column.name())
-                            .filter(
-                                field -> !definition.getPartitionFieldIds().contains(field.id()))
-                            .isPresent())
-                .toArray(StructField[]::new));
+    Schema schema = definition.getSchema();
+    StructType storedColumns = new StructType();
+    boolean readsPositions = false;
+    for (StructField column : readSchema.fields()) {
+      Field field = HiddenColumn.resolveField(schema, column.name());
+      if (HiddenColumn.POSITION.isField(field) || HiddenColumn.ROW_ID.isField(field)) {
+        readsPositions = true;
+      } else if (!HiddenColumn.FILE.isField(field)
+          && !definition.getPartitionFieldIds().contains(field.id())) {
+        storedColumns = storedColumns.add(column);
+      }
+    }
+    if (readsPositions) {
+      storedColumns = storedColumns.add(HiddenColumn.ROW_ID.getName(schema), DataTypes.LongType);
+    }
     // Parquet treats a column that is not requested as null when it filters pages.
     Set<String> storedNames = Set.of(storedColumns.fieldNames());
     List<Filter> storedFilters =
@@ -49,12 +60,16 @@ record FileReaderFactory(
             .filter(
                 filter ->
                     Arrays.stream(filter.v2references())
-                        .allMatch(path -> storedNames.contains(path[0])))
+                        .allMatch(
+                            path ->
+                                storedNames.contains(path[0])
+                                    && schema.findField(path[0]).isPresent()))
             .toList();
     int batchRowCount = SQLConf.get().parquetVectorizedReaderBatchSize();
     return new FileReaderFactory(
         version.getFiles(),
         readSchema,
+        readsPositions,
         new VectorizedFileReader.Request(definition, storedColumns, storedFilters, batchRowCount));
   }
 

@@ -32,12 +32,15 @@ public record FileTask(List<Split> splits) implements InputPartition {
     long remainingRowCount = rowCount;
     for (DataFile file : files) {
       if (remainingRowCount > 0) {
+        // All deleted rows may come first.
+        long prefixRowCount =
+            remainingRowCount + file.getPhysicalRowCount() - file.getLiveRowCount();
         long length =
-            remainingRowCount >= file.getLiveRowCount()
+            prefixRowCount >= file.getPhysicalRowCount()
                 ? file.getByteCount()
                 : LongMath.divide(
-                    Math.multiplyExact(remainingRowCount, file.getByteCount()),
-                    file.getLiveRowCount(),
+                    Math.multiplyExact(prefixRowCount, file.getByteCount()),
+                    file.getPhysicalRowCount(),
                     RoundingMode.CEILING);
         splits.add(new Split(file, 0, length));
         remainingRowCount -= file.getLiveRowCount();

@@ -1,33 +1,28 @@
 package io.tablelog.spark.read;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.schema.Field;
+import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.store.Transfers;
-import io.tablelog.spark.convert.SparkValues;
 import io.tablelog.spark.parquet.RangeInputStream;
+import io.tablelog.spark.parquet.SelectionRecordReader;
 import io.tablelog.spark.parquet.VectorizedFileReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.spark.rdd.InputFileBlockHolder;
-import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.read.PartitionReader;
-import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
-import org.apache.spark.sql.execution.vectorized.ColumnVectorUtils;
-import org.apache.spark.sql.execution.vectorized.ConstantColumnVector;
-import org.apache.spark.sql.types.StructField;
-import org.apache.spark.sql.vectorized.ColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
-import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads the splits of one task. While it decodes one, it fetches the first row group of the next,
@@ -41,24 +36,25 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
 
   private final FileReaderFactory factory;
   private final List<FileTask.Split> splits;
+  private final CompletableFuture<List<RoaringBitmap>> vectors;
   private final Deque<RangeInputStream> streams = new ArrayDeque<>();
   private int splitIndex;
-  private @Nullable CompletableFuture<VectorizedParquetRecordReader> nextReader;
-  private @Nullable VectorizedParquetRecordReader reader;
-  private long remainingRowCount;
-  private ColumnarBatch batch = new ColumnarBatch(new ColumnVector[0]);
+  private @Nullable CompletableFuture<SelectionRecordReader> nextReader;
+  private @Nullable SplitBatches batches;
 
   FileTaskReader(FileReaderFactory factory, FileTask task) {
     this.factory = factory;
     this.splits = task.splits();
+    // Without a stored column, the files' counts of live rows suffice.
+    this.vectors =
+        new DeletionVectorReader(factory.table().getObjectStore())
+            .readVectors(
+                factory.readsFiles() ? Lists.transform(splits, FileTask.Split::file) : List.of());
   }
 
   @Override
   public boolean next() throws IOException {
-    if (reader != null) {
-      reader.nextBatch();
-    }
-    while (!publishBatch()) {
+    while (batches == null || !batches.advanceBatch()) {
       closeReader();
       if (splitIndex == splits.size()) {
         return false;
@@ -68,37 +64,24 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
     return true;
   }
 
-  private boolean publishBatch() {
-    int rowCount;
-    if (reader == null) {
-      rowCount = (int) Math.min(remainingRowCount, factory.request().batchRowCount());
-      remainingRowCount -= rowCount;
-    } else {
-      rowCount = reader.resultBatch().numRows();
-    }
-    batch.setNumRows(rowCount);
-    return rowCount > 0;
-  }
-
   private void openNextSplit() {
     FileTask.Split split = splits.get(splitIndex);
     InputFileBlockHolder.set(getLocation(split.file()), split.offset(), split.length());
     if (factory.readsFiles()) {
-      reader = Transfers.awaitResult(nextReader == null ? startReader(splitIndex) : nextReader);
+      SelectionRecordReader reader =
+          Transfers.awaitResult(nextReader == null ? startReader(splitIndex) : nextReader);
       nextReader = splitIndex + 1 < splits.size() ? startReader(splitIndex + 1) : null;
+      batches =
+          new SplitBatches.Decoded(
+              factory, split.file(), reader, Transfers.awaitResult(vectors).get(splitIndex));
     } else {
-      remainingRowCount = split.file().getLiveRowCount();
+      batches = new SplitBatches.Constant(factory, split.file());
     }
     splitIndex++;
-    batch =
-        new ColumnarBatch(
-            Arrays.stream(factory.readSchema().fields())
-                .map(column -> getVector(column, split.file()))
-                .toArray(ColumnVector[]::new));
   }
 
   /** Opens a split and loads its first batch. Calls are in the order of {@code index}. */
-  private CompletableFuture<VectorizedParquetRecordReader> startReader(int index) {
+  private CompletableFuture<SelectionRecordReader> startReader(int index) {
     while (streams.size() < PREFETCHED_FILE_COUNT && index + streams.size() < splits.size()) {
       DataFile file = splits.get(index + streams.size()).file();
       streams.add(
@@ -111,7 +94,7 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            VectorizedParquetRecordReader opened =
+            SelectionRecordReader opened =
                 VectorizedFileReader.openReader(
                     factory.request(), split.file(), stream, split.offset(), split.length());
             opened.nextKeyValue();
@@ -124,36 +107,18 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
   }
 
   private String getLocation(DataFile file) {
-    return factory.table().getLocation(file.getPath());
-  }
-
-  private ColumnVector getVector(StructField column, DataFile file) {
-    var storedIndex = factory.request().columns().getFieldIndex(column.name());
-    if (reader != null && storedIndex.isDefined()) {
-      return reader.resultBatch().column((Integer) storedIndex.get());
-    }
-    Optional<Field> field = factory.table().definition().getSchema().findField(column.name());
-    Object value =
-        field.isPresent()
-            ? SparkValues.toInternal(
-                field.get().type(),
-                file.getPartition().getValue(file.getPartition().indexOf(field.get().id())))
-            : UTF8String.fromString(getLocation(file));
-    ConstantColumnVector vector =
-        new ConstantColumnVector(factory.request().batchRowCount(), column.dataType());
-    ColumnVectorUtils.populate(vector, new GenericInternalRow(new Object[] {value}), 0);
-    return vector;
+    return factory.table().getLocation(file.getPhysicalPath());
   }
 
   @Override
   public ColumnarBatch get() {
-    return batch;
+    return requireNonNull(batches).getBatch();
   }
 
   private void closeReader() throws IOException {
-    if (reader != null) {
-      reader.close();
-      reader = null;
+    if (batches != null) {
+      batches.close();
+      batches = null;
     }
   }
 

@@ -33,7 +33,7 @@ record InitialSnapshot(long version, @Nullable Integer orderFieldId, List<DataFi
     files.sort(
         Comparator.<DataFile>comparingLong(
                 file -> orderFieldId == null ? 0 : getEarliestTime(file, orderFieldId))
-            .thenComparing(DataFile::getPath));
+            .thenComparing(DataFile::getPhysicalPath));
     return new InitialSnapshot(version, orderFieldId, files);
   }
 

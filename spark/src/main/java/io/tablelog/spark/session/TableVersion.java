@@ -1,7 +1,10 @@
 package io.tablelog.spark.session;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -41,6 +44,34 @@ public record TableVersion(
         storage,
         timeTravel,
         Stream.concat(pendingChanges.stream(), Stream.of(changes)).toList());
+  }
+
+  /**
+   * Makes {@code transaction} commit the pending changes.
+   *
+   * @throws IllegalStateException if it reads another schema than this version has
+   */
+  public void applySchemaChanges(Transaction transaction) {
+    checkState(
+        transaction.getDefinition().getSchema().equals(getCommittedSchema()),
+        "The schema of table %s changed after the query was planned; run it again",
+        table.getName());
+    if (!pendingChanges.isEmpty()) {
+      transaction.setSchemaChanges(pendingChanges.toArray(SchemaChange[]::new));
+    }
+  }
+
+  public TableVersion withSnapshot(Snapshot other) {
+    return new TableVersion(table, other, storage, timeTravel, pendingChanges);
+  }
+
+  /** Returns whether this is the table {@code target}, read without time travel. */
+  public boolean readsHeadOf(TableVersion target) {
+    return !timeTravel && getTableId().equals(target.getTableId());
+  }
+
+  public boolean hasRowIds() {
+    return snapshot.getFormatVersion() >= 2;
   }
 
   public Schema getSchema() {

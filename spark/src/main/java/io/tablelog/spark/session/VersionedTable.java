@@ -1,7 +1,10 @@
 package io.tablelog.spark.session;
 
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias$;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /** A Spark table that stands for one version of a Tablelog table. */
 public interface VersionedTable {
@@ -9,4 +12,24 @@ public interface VersionedTable {
 
   /** Returns the target of a write that commits {@code changes} together with its rows. */
   Table withChanges(TableChange... changes);
+
+  /** Returns this table at {@code version}, which Spark does not replace with a newer one. */
+  Table pinVersion(TableVersion version);
+
+  /**
+   * Applies {@link #pinVersion} to the table of {@code relation}. The result has an alias, because
+   * Spark's transformations discard a node that equals the one that it replaces.
+   */
+  static LogicalPlan pinRelation(DataSourceV2Relation relation, TableVersion version) {
+    Table pinned = ((VersionedTable) relation.table()).pinVersion(version);
+    return SubqueryAlias$.MODULE$.apply(
+        version.table().getName(),
+        relation.copy(
+            pinned,
+            relation.output(),
+            relation.catalog(),
+            relation.identifier(),
+            relation.options(),
+            relation.timeTravelSpec()));
+  }
 }

@@ -9,6 +9,7 @@ import io.tablelog.client.TableExistsException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableFiles;

@@ -10,6 +10,13 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.client.TableWrite;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.RowChangeJob;
+import io.tablelog.planner.engine.Statement;
+import io.tablelog.spark.engine.RowChange;
+import io.tablelog.spark.engine.SparkStatement;
+import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
@@ -33,9 +40,7 @@ final class DriverCommit {
     this.target = target;
     this.reads = reads;
     this.replacement = replacement;
-    if (replacement != null) {
-      replacement.addReads(reads);
-    }
+
     this.write =
         callInterruptibly(
             () ->
@@ -77,9 +82,14 @@ final class DriverCommit {
   }
 
   private Committed sendCommit(List<DataFile> files, Optional<BatchId> batch) {
+
+    if (replacement instanceof Replacement.MatchingRows rows) {
+      return deleteAndCommit(rows, files, batch);
+    }
     List<DataFile> removedFiles = List.of();
-    if (replacement != null && write instanceof Transaction transaction) {
-      removedFiles = replacement.findFiles(transaction, files);
+    if (replacement instanceof Replacement.WholeFiles wholeFiles
+        && write instanceof Transaction transaction) {
+      removedFiles = wholeFiles.findFiles(transaction, files);
       transaction.removeFiles(removedFiles);
     }
     write.addFiles(files);
@@ -90,5 +100,18 @@ final class DriverCommit {
       return new Committed(target.snapshot().getVersion(), false);
     }
     return batch.map(write::commitBatch).orElseGet(write::commitWithoutBatchId);
+  }
+
+  private Committed deleteAndCommit(
+      Replacement.MatchingRows rows, List<DataFile> files, Optional<BatchId> batch) {
+    // With this read, the overwrite fails instead of deleting rows that were appended meanwhile.
+    reads.addRead(target, rows.scope());
+    try (Statement deletion =
+        new SparkStatement(target, RowChange.ofDeletion(rows.condition()), reads, files)) {
+      JobResult result =
+          RowChangeJob.commitStatement(
+              (Transaction) write, deletion, RedoPolicy.DEFAULT, batch.orElse(null));
+      return new Committed(result.version(), result.duplicate());
+    }
   }
 }

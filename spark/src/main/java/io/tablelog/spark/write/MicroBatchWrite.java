@@ -14,6 +14,7 @@ import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
+import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.Interrupts;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;

@@ -21,7 +21,10 @@ final class Overwrites {
                     .getPartitionFieldIds()
                     .containsAll(predicate.bindToSchema(target.getCommittedSchema()).getFieldIds()))
         .<Replacement>map(Replacement.MatchingFiles::new)
-        .orElseGet(() -> new MatchingRows(target, condition));
+        .orElseGet(
+            () ->
+                new Replacement.MatchingRows(
+                    condition, condition.convertConservatively(target.getCommittedSchema())));
   }
 
   /**

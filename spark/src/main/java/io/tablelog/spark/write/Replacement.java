@@ -7,33 +7,32 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Value;
-import io.tablelog.spark.read.RewriteScan;
+import io.tablelog.spark.convert.RowCondition;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The files that a write removes. */
-interface Replacement {
-  /** Adds the reads that the query plan may not show. */
-  default void addReads(ReadSet reads) {}
+/** The rows that an overwrite removes. */
+sealed interface Replacement {
 
-  /** Returns a predicate that covers the files, as far as they are known before the write. */
+  /** Returns a predicate that covers the rows, as far as they are known before the write. */
   Predicate getScope();
 
-  /** Runs after the commit has begun, and before the write's query. */
-  default void prepareQuery() {}
-
-  /**
-   * Writes the rows of the removed files that must stay. It is called before {@link #findFiles}.
-   */
-  default List<DataFile> copySurvivingRows(RowJobs jobs) {
-    return List.of();
+  /** A replacement that reads no data file. */
+  sealed interface WholeFiles extends Replacement {
+    /** Returns the files to remove, and records the reads that determine them. */
+    List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles);
   }
 
-  /** Returns the files to remove, and records the reads that determine them. */
-  List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles);
+  /** The rows that match any condition. The row-change planner deletes them. */
+  record MatchingRows(RowCondition condition, Predicate scope) implements Replacement {
+    @Override
+    public Predicate getScope() {
+      return scope;
+    }
+  }
 
   /** The rows that match a predicate that selects whole files. */
-  record MatchingFiles(Predicate predicate) implements Replacement {
+  record MatchingFiles(Predicate predicate) implements WholeFiles {
     @Override
     public Predicate getScope() {
       return predicate;
@@ -46,7 +45,7 @@ interface Replacement {
   }
 
   /** The partitions that the write has rows for. */
-  record WrittenPartitions() implements Replacement {
+  record WrittenPartitions() implements WholeFiles {
     @Override
     public Predicate getScope() {
       return Predicates.alwaysFalse();
@@ -78,29 +77,6 @@ interface Replacement {
                 : Predicates.equal(field.name(), value));
       }
       return Predicates.and(conjuncts);
-    }
-  }
-
-  /** The files whose rows a row-level operation has copied. */
-  record ScannedFiles(RewriteScan scan) implements Replacement {
-    @Override
-    public void prepareQuery() {
-      CopyOnWriteOperation.prepareSources(scan);
-    }
-
-    @Override
-    public void addReads(ReadSet reads) {
-      reads.addRead(scan.getVersion(), scan.getPredicate());
-    }
-
-    @Override
-    public Predicate getScope() {
-      return scan.getPredicate();
-    }
-
-    @Override
-    public List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles) {
-      return scan.getFiles();
     }
   }
 }

@@ -24,7 +24,7 @@ public final class SchemaEvolution {
 
   private SchemaEvolution() {}
 
-  static boolean hasAnalyzerRule() {
+  public static boolean hasAnalyzerRule() {
     return SparkSession.active()
         .sessionState()
         .analyzer()

@@ -1,10 +1,9 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.client.BatchId;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.spark.convert.RowCondition;
+import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -63,20 +62,11 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
     DriverCommit commit =
         new DriverCommit(target, operation, ReadSet.findReads(target), replacement.orElse(null));
-    replacement.ifPresent(Replacement::prepareQuery);
+
     return new FileBatchWrite(
         new TaskWriterFactory(
             target.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),
-        written -> {
-          List<DataFile> files = new ArrayList<>(written);
-          replacement.ifPresent(
-              removed ->
-                  files.addAll(
-                      removed.copySurvivingRows(
-                          new RowJobs(
-                              target, commit.getFileAllocator(), options.getFileLimits()))));
-          commit.commitFiles(files, batch);
-        });
+        files -> commit.commitFiles(files, batch));
   }
 
   /** Spark calls this method before it asks for the distribution. */

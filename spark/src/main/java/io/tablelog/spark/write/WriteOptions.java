@@ -76,7 +76,7 @@ public final class WriteOptions {
   }
 
   /** Refuses Iceberg's write-audit-publish, which promises that readers do not see the commit. */
-  static void checkSessionSettings() {
+  public static void checkSessionSettings() {
     for (String key : List.of("spark.wap.id", "spark.wap.branch")) {
       checkArgument(
           SQLConf.get().getConfString(key, "").isEmpty(),

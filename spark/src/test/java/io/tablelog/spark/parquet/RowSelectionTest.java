@@ -2,7 +2,6 @@ package io.tablelog.spark.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tablelog.spark.parquet.RowSelection.RowInterval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ConnectorFaultsIT {
   private static final long SEED = Long.getLong("faults.seed", 0);
   private static final boolean IS_LONG = Boolean.getBoolean("faults.long");
-  private static final String MERGE_SYNTAX = System.getProperty("faults.merge", "procedure");
+  private static final String MERGE_SYNTAX = System.getProperty("faults.merge", "sql");
   private static final int ROUND_COUNT = Integer.getInteger("faults.rounds", IS_LONG ? 2 : 1);
   private static final Duration ROUND_TIMEOUT = Duration.ofMinutes(20);
 

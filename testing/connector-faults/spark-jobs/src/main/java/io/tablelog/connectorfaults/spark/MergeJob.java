@@ -32,7 +32,7 @@ public final class MergeJob {
     String call =
         """
         CALL lake.system.merge(table => 'events', source => 'changes', key => 'p, writer, id',
-          reservation => '30s', writer_id => 'merge', batch_number => %s)"""
+          writer_id => 'merge', batch_number => %s)"""
             .formatted(batchNumber);
     System.out.println("version " + spark.sql(call).first().<Long>getAs("version"));
   }

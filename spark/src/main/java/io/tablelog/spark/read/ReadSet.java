@@ -1,6 +1,5 @@
-package io.tablelog.spark.write;
+package io.tablelog.spark.read;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.Snapshot;
@@ -8,10 +7,7 @@ import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
-import io.tablelog.core.schema.SchemaChange;
-import io.tablelog.spark.read.FileScan;
-import io.tablelog.spark.read.MaterializedQuery;
-import io.tablelog.spark.read.QueryScanBuilder;
+import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
@@ -20,6 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -28,25 +27,33 @@ import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a write's query reads from the table that it writes. Spark plans an insert-only MERGE and
- * INSERT ... SELECT as plain appends, so the reads have to be found in the query plan.
+ * What a write's query reads from the table that it writes. Spark plans INSERT ... SELECT as a
+ * plain append, so the reads have to be found in the query plan.
  */
 public final class ReadSet {
   private final TableVersion target;
   private final List<Predicate> predicates = new ArrayList<>();
   private @Nullable Snapshot oldestSnapshot;
   private @Nullable LogicalPlan microBatchPlan;
+  private boolean dependsOnFileLayout;
 
   private ReadSet(TableVersion target) {
     this.target = target;
   }
 
   /** Returns the reads of the SQL execution that runs on this thread. */
-  static ReadSet findReads(TableVersion target) {
+  public static ReadSet findReads(TableVersion target) {
     LogicalPlan plan =
         SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId())
             .optimizedPlan();
-    ReadSet reads = findReads(target, plan);
+    ReadSet reads = findMicroBatchReads(target);
+    reads.addPlan(plan);
+    return reads;
+  }
+
+  /** Returns the reads behind the rows of foreachBatch, or none on any other thread. */
+  public static ReadSet findMicroBatchReads(TableVersion target) {
+    ReadSet reads = createEmpty(target);
     StreamingQueries.findCurrentQuery()
         .filter(query -> query.sink() instanceof ForeachBatchSink)
         .ifPresent(query -> reads.addMicroBatch(query.lastExecution().optimizedPlan()));
@@ -65,7 +72,7 @@ public final class ReadSet {
   }
 
   /** Records that a commit has validated these reads. */
-  void recordCommit() {
+  public void recordCommit() {
     if (microBatchPlan != null) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }
@@ -75,14 +82,40 @@ public final class ReadSet {
     return new TreeNodeTag<>("tablelog.committed." + target.getTableId());
   }
 
-  public static ReadSet findReads(TableVersion target, LogicalPlan plan) {
-    ReadSet reads = new ReadSet(target);
-    reads.addPlan(plan);
-    return reads;
+  public static ReadSet createEmpty(TableVersion target) {
+    return new ReadSet(target);
   }
 
-  static ReadSet createEmpty(TableVersion target) {
-    return new ReadSet(target);
+  /** Plans a query , and adds its reads. */
+  public QueryExecution planQuery(LogicalPlan plan) {
+    QueryExecution query =
+        SparkSession.active().sessionState().executePlan(plan, CommandExecutionMode.ALL());
+    addPlan(query.optimizedPlan());
+    return query;
+  }
+
+  /**
+   * Adds reads of an earlier version.
+   *
+   * @throws io.tablelog.client.CommitConflictException if their rows have changed since
+   */
+  public void addUnchangedReads(ReadSet earlierReads) {
+    if (!earlierReads.isEmpty()) {
+      try (Transaction transaction = earlierReads.beginTransaction()) {
+        transaction.checkConflicts();
+      }
+      predicates.addAll(earlierReads.predicates);
+    }
+  }
+
+  /** Returns a predicate that matches every row that was read. */
+  public Predicate getPredicate() {
+    return Predicates.or(predicates);
+  }
+
+  /** Returns whether compaction would change what was read. */
+  public boolean dependsOnFileLayout() {
+    return dependsOnFileLayout;
   }
 
   private void addPlan(LogicalPlan plan) {
@@ -91,6 +124,13 @@ public final class ReadSet {
           if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof FileScan scan) {
             addRead(scan.getVersion(), scan.getPredicate());
+            dependsOnFileLayout |=
+                scan.getVersion().readsHeadOf(target)
+                    && scan.readSchema()
+                        .exists(
+                            column ->
+                                HiddenColumn.dependsOnFileLayout(
+                                    target.getSchema(), column.name()));
           } else if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof QueryScanBuilder.CountScan count
               && relation.relation().table() instanceof VersionedTable table) {
@@ -100,9 +140,7 @@ public final class ReadSet {
           } else if (node instanceof DataSourceV2Relation relation
               && relation.table() instanceof VersionedTable table) {
             addRead(table.getTableVersion(), Predicates.alwaysTrue());
-          } else if (node instanceof DataSourceV2Relation relation
-              && relation.table() instanceof MaterializedQuery source) {
-            addPlan(source.getPlan());
+
           } else if (node instanceof InMemoryRelation cached) {
             addPlan(cached.cacheBuilder().logicalPlan());
           }
@@ -110,8 +148,8 @@ public final class ReadSet {
         });
   }
 
-  void addRead(TableVersion version, Predicate predicate) {
-    if (!version.timeTravel() && version.getTableId().equals(target.getTableId())) {
+  public void addRead(TableVersion version, Predicate predicate) {
+    if (version.readsHeadOf(target)) {
       predicates.add(predicate);
       if (oldestSnapshot == null || version.snapshot().getVersion() < oldestSnapshot.getVersion()) {
         oldestSnapshot = version.snapshot();
@@ -124,21 +162,15 @@ public final class ReadSet {
   }
 
   /** Begins a transaction that has made these reads, at the oldest of their versions. */
-  Transaction beginTransaction() {
+  public Transaction beginTransaction() {
     Transaction transaction =
         oldestSnapshot == null
             ? target.table().beginTransaction()
             : target.table().beginTransaction(oldestSnapshot);
     try {
       // The predicates name columns of the version that the query was planned on.
-      checkState(
-          transaction.getDefinition().getSchema().equals(target.getCommittedSchema()),
-          "The schema of table %s changed after the query was planned; run it again",
-          target.table().getName());
+      target.applySchemaChanges(transaction);
       predicates.forEach(transaction::recordRead);
-      if (!target.pendingChanges().isEmpty()) {
-        transaction.setSchemaChanges(target.pendingChanges().toArray(SchemaChange[]::new));
-      }
       return transaction;
     } catch (RuntimeException e) {
       transaction.close();
@@ -147,7 +179,7 @@ public final class ReadSet {
   }
 
   /** Records these reads in the commit that replaces their table. */
-  void recordReads(TableCreation replacement) {
+  public void recordReads(TableCreation replacement) {
     predicates.forEach(
         predicate -> replacement.recordRead(requireNonNull(oldestSnapshot), predicate));
   }

@@ -9,20 +9,22 @@ import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Seq;
 
 /**
- * The physical plan of a write whose batch is committed. Spark copies it by its public constructor.
+ * A physical plan that runs one action in the driver. Spark copies it by its public constructor.
  */
-public final class CommittedWriteExec extends V2CommandExec {
+public final class DriverActionExec extends V2CommandExec {
   private static final long serialVersionUID = 1;
 
-  private final transient Runnable reportDuplicate;
+  private final String description;
+  private final transient Runnable action;
 
-  public CommittedWriteExec(Runnable reportDuplicate) {
-    this.reportDuplicate = reportDuplicate;
+  public DriverActionExec(String description, Runnable action) {
+    this.description = description;
+    this.action = action;
   }
 
   @Override
   public Seq<InternalRow> run() {
-    reportDuplicate.run();
+    action.run();
     return Seqs.of();
   }
 
@@ -43,21 +45,21 @@ public final class CommittedWriteExec extends V2CommandExec {
 
   @Override
   public String simpleString(int maxFieldCount) {
-    return nodeName();
+    return description;
   }
 
   @Override
   public int productArity() {
-    return 1;
+    return 2;
   }
 
   @Override
   public Object productElement(int index) {
-    return reportDuplicate;
+    return index == 0 ? description : action;
   }
 
   @Override
   public boolean canEqual(Object other) {
-    return other instanceof CommittedWriteExec;
+    return other instanceof DriverActionExec;
   }
 }

@@ -1,0 +1,69 @@
+package io.tablelog.spark.engine;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Streams;
+import io.tablelog.spark.convert.Expressions;
+import io.tablelog.spark.convert.OpaquePlan;
+import io.tablelog.spark.convert.Seqs;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.AttributeSet;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation$;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.classic.SparkSession;
+import scala.collection.immutable.Seq;
+
+/**
+ * Runs Spark's optimizer on the expressions of a statement. Many analyzed expressions cannot be
+ * evaluated before that, and conditions prune files only after their casts and constants are
+ * folded.
+ */
+final class ExpressionOptimizer {
+  private ExpressionOptimizer() {}
+
+  static RowChange optimizeExpressions(RowChange change) {
+    List<Expression> inputs =
+        change
+            .listExpressions()
+            .filter(input -> !(input instanceof Attribute || input instanceof Literal))
+            .toList();
+    Seq<Attribute> columns = AttributeSet.apply(Seqs.collect(inputs.stream())).toSeq();
+    LogicalPlan projection =
+        Expressions.projectColumns(
+            new OpaquePlan(LocalRelation$.MODULE$.apply(columns)),
+            inputs.stream().map(Expressions::createAlias));
+    LogicalPlan optimized = SparkSession.active().sessionState().optimizer().execute(projection);
+    IdentityHashMap<Expression, Expression> outputs = new IdentityHashMap<>();
+    Streams.forEachPair(
+        inputs.stream(),
+        Seqs.stream(optimized.output()),
+        (input, output) -> outputs.put(input, inlineAliases(output, optimized)));
+    return change.mapExpressions(input -> outputs.getOrDefault(input, input));
+  }
+
+  /** The optimizer moves common subexpressions into further projections. */
+  private static Expression inlineAliases(Expression expression, LogicalPlan plan) {
+    if (!(plan instanceof Project project)) {
+      checkState(plan instanceof OpaquePlan, "Cannot evaluate %s in a row change", plan);
+      return expression;
+    }
+    Expression inlined =
+        Expressions.transformNodes(
+            expression,
+            node -> node instanceof Attribute column ? findDefinition(project, column) : node);
+    return inlineAliases(inlined, project.child());
+  }
+
+  private static Expression findDefinition(Project project, Attribute column) {
+    return project.projectList().find(output -> output.exprId().equals(column.exprId())).get()
+            instanceof Alias alias
+        ? alias.child()
+        : column;
+  }
+}

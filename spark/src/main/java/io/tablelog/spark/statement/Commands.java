@@ -1,0 +1,90 @@
+package io.tablelog.spark.statement;
+
+import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.engine.Clause;
+import io.tablelog.spark.engine.RowChange;
+import io.tablelog.spark.session.VersionedTable;
+import java.util.List;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.Assignment;
+import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
+import org.apache.spark.sql.catalyst.plans.logical.InsertAction;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.MergeAction;
+import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateAction;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import scala.Option;
+import scala.collection.immutable.Seq;
+
+/** Reads Spark's MERGE, UPDATE and DELETE commands. */
+public final class Commands {
+  private Commands() {}
+
+  public static boolean isRowChange(LogicalPlan plan) {
+    return plan instanceof MergeIntoTable
+        || plan instanceof UpdateTable
+        || plan instanceof DeleteFromTable;
+  }
+
+  /** Returns the target of {@code plan}, if that is such a command on a Tablelog table. */
+  public static Optional<DataSourceV2Relation> findTarget(LogicalPlan plan) {
+    return isRowChange(plan)
+            && EliminateSubqueryAliases.apply(plan.children().head())
+                instanceof DataSourceV2Relation relation
+            && relation.table() instanceof VersionedTable
+        ? Optional.of(relation)
+        : Optional.empty();
+  }
+
+  /** Converts an analyzed command, whose assignments are in the order of the target's columns. */
+  static RowChange convertCommand(LogicalPlan command, Schema schema) {
+    LogicalPlan target = EliminateSubqueryAliases.apply(command.children().head());
+    int columnCount = schema.getFields().size();
+    if (command instanceof DeleteFromTable delete) {
+      return RowChange.ofClause(target, new Clause(delete.condition(), List.of()));
+    } else if (command instanceof UpdateTable update) {
+      return RowChange.ofClause(
+          target, createClause(update.condition(), update.assignments(), columnCount));
+    }
+    var merge = (MergeIntoTable) command;
+    List<Clause> matched = convertActions(merge.matchedActions(), columnCount);
+    return new RowChange(
+        target,
+        Optional.of(merge.sourceTable()),
+        merge.mergeCondition(),
+        matched,
+        convertActions(merge.notMatchedActions(), columnCount),
+        convertActions(merge.notMatchedBySourceActions(), columnCount),
+        // As in Spark, an unconditional DELETE may have several matches, since they all agree.
+        !matched.stream().allMatch(new Clause(Literal.TrueLiteral(), List.of())::equals));
+  }
+
+  private static List<Clause> convertActions(Seq<MergeAction> actions, int columnCount) {
+    return Seqs.stream(actions)
+        .map(action -> createClause(action.condition(), getAssignments(action), columnCount))
+        .toList();
+  }
+
+  private static Seq<Assignment> getAssignments(MergeAction action) {
+    if (action instanceof UpdateAction update) {
+      return update.assignments();
+    }
+    return action instanceof InsertAction insert ? insert.assignments() : Seqs.of();
+  }
+
+  private static Clause createClause(
+      Option<Expression> condition, Seq<Assignment> assignments, int columnCount) {
+    return new Clause(
+        condition.getOrElse(Literal::TrueLiteral),
+        Seqs.stream(assignments)
+            .limit(columnCount)
+            .map(assignment -> NondeterministicValue.unwrapValue(assignment.value()))
+            .toList());
+  }
+}

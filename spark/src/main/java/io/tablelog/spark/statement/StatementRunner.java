@@ -1,0 +1,131 @@
+package io.tablelog.spark.statement;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.RowChangeJob;
+import io.tablelog.planner.engine.Statement;
+import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.engine.RowChange;
+import io.tablelog.spark.engine.SparkStatement;
+import io.tablelog.spark.read.ReadSet;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.VersionedTable;
+import io.tablelog.spark.write.BatchIds;
+import io.tablelog.spark.write.WriteOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.optimizer.ComputeCurrentTime;
+import org.apache.spark.sql.catalyst.plans.logical.AnalysisHelper;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import scala.PartialFunction;
+
+/** Commits a MERGE, UPDATE or DELETE through the row-change planner. */
+public final class StatementRunner {
+  private final LogicalPlan command;
+  private final TableVersion target;
+
+  /** The reads behind the rows of foreachBatch, which a second attempt cannot repeat. */
+  private final ReadSet microBatchReads;
+
+  private StatementRunner(TableVersion target, LogicalPlan command) {
+    this.command = command;
+    this.target = target;
+    this.microBatchReads = ReadSet.findMicroBatchReads(target);
+  }
+
+  /**
+   * Runs an analyzed command whose first child has the columns of {@code target}.
+   *
+   * @param batchOptions the batch id, or empty for that of the session
+   */
+  @CanIgnoreReturnValue
+  public static JobResult runCommand(
+      TableVersion target,
+      LogicalPlan command,
+      RedoPolicy policy,
+      Map<String, String> batchOptions) {
+    WriteOptions.checkSessionSettings();
+    StatementRunner runner = new StatementRunner(target, command);
+    JobResult result =
+        BatchIds.commitJob(
+            new RowChangeJob(target.table(), getOperation(command), policy, runner::prepareAttempt),
+            batchOptions);
+    runner.microBatchReads.recordCommit();
+    return result;
+  }
+
+  private static String getOperation(LogicalPlan command) {
+    if (command instanceof MergeIntoTable) {
+      return "merge";
+    }
+    return command instanceof UpdateTable ? "update" : "delete";
+  }
+
+  private Statement prepareAttempt(Transaction transaction) {
+    target.applySchemaChanges(transaction);
+    ReadSet reads = ReadSet.createEmpty(target);
+    reads.addUnchangedReads(microBatchReads);
+    // The source and the clauses are optimized separately, but must agree on the current time.
+    LogicalPlan fixedCommand =
+        ComputeCurrentTime.apply(useCachedSource(moveToSnapshot(transaction.getSnapshot())));
+    RowChange change =
+        Subqueries.substituteConstants(
+            Commands.convertCommand(fixedCommand, target.getSchema()), reads);
+    return new SparkStatement(target, decomposeChange(change), reads, List.of());
+  }
+
+  private RowChange decomposeChange(RowChange change) {
+    Schema schema = target.getSchema();
+    if (!PrecomputedChange.isRequired(change, schema)) {
+      return change;
+    }
+    return Subqueries.convertToMerge(change)
+        .filter(merge -> !PrecomputedChange.isRequired(merge, schema))
+        .orElseGet(() -> PrecomputedChange.convertToMerge(change, target));
+  }
+
+  /**
+   * Pins all Tablelog tables, and the target to {@code snapshot} unless a query names a version.
+   */
+  private LogicalPlan moveToSnapshot(Snapshot snapshot) {
+    // A procedure runs inside the analyzer.
+    return AnalysisHelper.allowInvokingTransformsInAnalyzer(
+        () ->
+            command.transformUpWithSubqueries(
+                PartialFunction.fromFunction(node -> pinRelation(node, snapshot))));
+  }
+
+  private LogicalPlan pinRelation(LogicalPlan node, Snapshot snapshot) {
+    if (node instanceof DataSourceV2Relation relation
+        && relation.table() instanceof VersionedTable table) {
+      TableVersion version = table.getTableVersion();
+      return VersionedTable.pinRelation(
+          relation, version.readsHeadOf(target) ? version.withSnapshot(snapshot) : version);
+    }
+    return node;
+  }
+
+  /** Spark no longer recognizes a cached plan once the current time in it has been substituted. */
+  private static LogicalPlan useCachedSource(LogicalPlan command) {
+    if (!(command instanceof MergeIntoTable merge)) {
+      return command;
+    }
+    QueryExecution source =
+        SparkSession.active()
+            .sessionState()
+            .executePlan(merge.sourceTable(), CommandExecutionMode.ALL());
+    return command.withNewChildren(
+        Seqs.collect(Stream.of(merge.targetTable(), source.withCachedData())));
+  }
+}
