@@ -39,9 +39,35 @@ The generator changed between these runs, so an early seed no longer gives the s
 | 6 | `writeTo(...).using("tablelog").createOrReplace()` was taken for `saveAsTable`, so it refused other columns. |
 | 45 | A dynamic overwrite without rows kept all rows of a table that has no partitions. |
 
-Two differences are deliberate. A replacement with the same columns keeps `NOT NULL` and comments (seeds 16, 21, 26 and 36), and `saveAsTable`
-refuses to guess what a session's dynamic overwrite mode means. The generated predicates and values found no fault. These runs are too
-few to show that the test has stopped finding faults.
+A replacement with the same columns kept `NOT NULL` and comments (seeds 16, 21, 26 and 36). That first counted as deliberate, and now follows Delta. `saveAsTable`
+still refuses to guess what a session's dynamic overwrite mode means.
+
+## The long runs
+
+Fourteen machines of 8 cores ran two JVMs each, at about 200 programs a minute. Row changes were still copy-on-write.
+
+| Run | Seeds | Programs | Failed |
+|---|---|---|---|
+| 1 | 1000 to 2399 | 1,400 | 143 |
+| 2 | 3000 to 4399 | 1,400 | 11 |
+| 3 | 1000 to 2399 again, with the new Parquet writer; stopped halfway for lack of machine time | 702 | 0 |
+
+| Cause | Run 1 | Run 2 | A seed | Treatment |
+|---|---|---|---|---|
+| Time travel to before a replacement with other columns | 112 | 0 | 1451 | A documented refusal, which the generator now allows |
+| Delta cannot overwrite a static boolean partition | 10 | 0 | 1601 | Not generated |
+| Spark cannot translate an overwrite's condition | 13 | 0 | 1607 | Fixed: a rule hides the condition from Spark |
+| `AND` or `OR` with a null in that condition fails an assertion in Spark | 6 | 6 | 1632, 3476 | Fixed. That rule was not enough: the scan that copies the surviving rows pushed the condition down too |
+| `DELETE FROM t` on a cached table is an internal error | 1 | 1 | 1990, 3222 | Spark puts its cache in place of the target. Run 3 did not reach these seeds |
+| A cached table loses rows with NaN | 1 | 3 | 2376, 3037 | Spark's fault |
+| A cached table still shows deleted rows | 0 | 1 | 4156 | Spark's fault, provoked by the test |
+
+The last two were the only wrong rows. Spark skips a cached batch by bounds that ignore NaN: with no table at all, `v > 1` on a NaN and a zero counted one row before
+`cache()` and none after it. The test now turns that pruning off.
+
+Seed 4156 neither shrank nor failed again, and its rows were exactly those from before the `DELETE`. Concurrent programs share Spark's cache, and all named their table
+`lake.default.t1`. A refresh removes each entry of a name, reloads it without a lock and adds it again, so it can undo another thread's refresh. With a second session
+refreshing that name, 5 of 30 reads after an insert were stale, and the uncached table was right. With another catalog name, none was. Each program now has its own catalog name.
 
 ## Spark's suites
 

@@ -149,7 +149,7 @@ final class Merges {
         Step.ofWrite(
                 "CALL merge",
                 table.name(),
-                "CALL lake.system.merge(table => '%s', source => 'changes', key => 'id')"
+                "CALL system.merge(table => '%s', source => 'changes', key => 'id')"
                     .formatted(table.name()))
             .withReference(
                 Action.ofStatement("MERGE " + formatUpsert(table, "SELECT * FROM changes"))));

@@ -38,7 +38,7 @@ final class Tuning {
     return Step.ofWrite(
             "CALL compact",
             table,
-            "CALL lake.system.compact(table => '%s'%s)".formatted(table, arguments))
+            "CALL system.compact(table => '%s'%s)".formatted(table, arguments))
         .withReference(Action.NOTHING);
   }
 
