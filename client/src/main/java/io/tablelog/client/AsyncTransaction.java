@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -365,15 +364,16 @@ public final class AsyncTransaction {
       BoundPredicate readSet = BoundPredicate.or(reads);
       BoundPredicate scanned =
           compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
-      Set<DataFile> removed = new HashSet<>(commit.getRemovedFiles());
+
       StatisticsSelection filtered = StatisticsSelection.of(scanned.getFieldIds());
       BoundPredicate filter =
-          removed.stream().allMatch(file -> scanned.mayMatch(file) && !filtered.isOmittedFrom(file))
+          commit.getRemovedFiles().stream()
+                  .allMatch(file -> scanned.mayMatch(file) && !filtered.isOmittedFrom(file))
               ? scanned
               : BoundPredicate.ALWAYS_TRUE;
       boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
       java.util.function.Predicate<DataFile> isRelevant =
-          file -> readsAll || removed.contains(file) || readSet.mayMatch(file);
+          file -> readsAll || commit.removesFile(file) || readSet.mayMatch(file);
       List<Change> changes = new ArrayList<>();
       Consumer<Change> addChange =
           change -> {

@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import com.google.common.math.IntMath;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.runtime.Scheduler;
@@ -22,7 +23,7 @@ final class HoldState {
 
   private final Scheduler scheduler;
   private Duration maxDuration = Duration.ZERO;
-  private Duration nextDuration = INITIAL_DURATION;
+
   private int lostCount;
   private int denialCount;
   private boolean isGranted;
@@ -46,18 +47,23 @@ final class HoldState {
 
   synchronized void addHoldRequest(CommitRequest.Builder request) {
     if (!maxDuration.isZero()) {
+      // The request matters only if this commit is refused, which would lose the current hold too.
+      int failedCount = lostCount + (isGranted ? 1 : 0);
+      Duration duration =
+          INITIAL_DURATION.multipliedBy(
+              IntMath.saturatedPow(2, Math.max(0, failedCount + 1 - IN_MEMORY_HOLD_COUNT)));
       request
           .getHoldBuilder()
-          .setDurationMs(Comparators.min(nextDuration, maxDuration).toMillis())
-          .setIsLogged(lostCount >= IN_MEMORY_HOLD_COUNT)
+          .setDurationMs(Comparators.min(duration, maxDuration).toMillis())
+          .setIsLogged(failedCount >= IN_MEMORY_HOLD_COUNT)
           .setIsUnconditional(denialCount >= MAX_DENIAL_COUNT);
     }
   }
 
   /** Records a refused commit. If that was sent under a hold, the hold is lost. */
   synchronized void recordRefusal(HoldResponse response) {
-    if (isGranted && ++lostCount >= IN_MEMORY_HOLD_COUNT) {
-      nextDuration = Comparators.min(nextDuration.multipliedBy(2), TableService.MAX_RESERVATION);
+    if (isGranted) {
+      lostCount++;
     }
     if (response.getOutcome() == HoldResponse.Outcome.TOO_MANY_CHANGES) {
       denialCount++;

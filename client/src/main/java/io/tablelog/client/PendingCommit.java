@@ -13,6 +13,7 @@ import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,10 @@ final class PendingCommit {
   /** Stays 0 unless the table's format lets staged lists be amended. */
   private long maxUnstagedByteCount;
 
+  /** The additions, even cancelled ones, that had a path from another allocator. */
+  private final List<DataFile> foreignAdditions = new ArrayList<>();
+
+  private boolean hasUnnumberedRemoval;
   private String operation;
   private @Nullable CompletableFuture<Void> release;
 
@@ -76,6 +81,9 @@ final class PendingCommit {
   synchronized void addFiles(Collection<DataFile> files) {
     checkModifiable();
     added.addFiles(describeAsNew(files));
+    files.stream()
+        .filter(file -> !file.listObjectPaths().stream().allMatch(allocator::hasAllocated))
+        .forEach(foreignAdditions::add);
   }
 
   /** Adds files of an earlier version, with their lineage. */
@@ -93,6 +101,9 @@ final class PendingCommit {
     }
     added.removeFiles(replacement);
     added.addFiles(replacement);
+    if (!allocator.hasAllocated(vector.path())) {
+      foreignAdditions.add(file);
+    }
   }
 
   /**
@@ -113,6 +124,7 @@ final class PendingCommit {
   synchronized void removeFiles(Collection<DataFile> files) {
     checkModifiable();
     removed.addFiles(files);
+    hasUnnumberedRemoval |= !files.stream().allMatch(DataFile::hasLineage);
   }
 
   synchronized void cancelAdditions(Collection<DataFile> files) {
@@ -133,11 +145,15 @@ final class PendingCommit {
 
   /** Returns the removed files that have no lineage and are not added again; none once sent. */
   synchronized Set<DataFile> listUnnumberedRemovals() {
-    return sent != null
+    return sent != null || !hasUnnumberedRemoval
         ? Set.of()
         : removed.listFiles().stream()
             .filter(file -> !file.hasLineage() && !added.containsPath(file))
             .collect(ImmutableSet.toImmutableSet());
+  }
+
+  synchronized boolean removesFile(DataFile file) {
+    return file.equals(removed.findFile(file));
   }
 
   synchronized List<DataFile> getRemovedFiles() {
@@ -218,15 +234,12 @@ final class PendingCommit {
     checkModifiable();
     CommitRequest.Builder request = template.get();
     String label = operation;
-    List<DataFile> addedFiles = added.listFiles();
-    // The commit loop checks a restore's files against the restored version.
     List<String> unknownPaths =
-        request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE
-            ? List.of()
-            : addedFiles.stream()
-                .flatMap(this::streamNewPaths)
-                .filter(path -> !allocator.hasAllocated(path))
-                .toList();
+        foreignAdditions.stream()
+            .flatMap(file -> Stream.ofNullable(added.findFile(file)))
+            .flatMap(this::streamNewPaths)
+            .filter(path -> !allocator.hasAllocated(path))
+            .toList();
     CompletableFuture<CommitRequest> staged =
         new FilePresence(session)
             .checkPaths(unknownPaths, batch)

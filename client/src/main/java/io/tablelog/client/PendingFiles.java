@@ -63,6 +63,11 @@ final class PendingFiles {
     return files.findFile(file) != null;
   }
 
+  /** Returns the file that has the path of {@code file}, or null. */
+  @Nullable DataFile findFile(DataFile file) {
+    return files.findFile(file);
+  }
+
   List<DataFile> listFiles() {
     return files.listFiles();
   }

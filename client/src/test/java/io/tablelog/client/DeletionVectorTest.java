@@ -11,9 +11,12 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.storage.ObjectInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletionVectorTest extends DirectModeFixture {
   private static final int ROW_COUNT = 10;
@@ -133,8 +136,9 @@ class DeletionVectorTest extends DirectModeFixture {
         .containsExactlyInAnyOrder(0L, 1L);
   }
 
-  @Test
-  void supersedesStagedFilesWithoutStagingAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void supersedesStagedFilesWithoutStagingAgain(boolean followsRefusal) {
     List<DataFile> files = appendFiles(10_000);
     List<DataFile> expected = new ArrayList<>();
     try (Transaction transaction = table.beginTransaction()) {
@@ -143,6 +147,15 @@ class DeletionVectorTest extends DirectModeFixture {
       files.forEach(file -> expected.add(file.withDeletionVector(staged)));
       transaction.stageFiles();
       List<ObjectInfo> lists = listStagedLists(transaction);
+      table.alterTable(
+          SchemaChange.setProperty(
+              TableProperties.DELETION_VECTORS, Boolean.toString(!followsRefusal)));
+      if (followsRefusal) {
+        transaction.requestHold(Duration.ofSeconds(1));
+        assertThatThrownBy(transaction::commitWithoutBatchId)
+            .isInstanceOf(CommitConflictException.class);
+        assertThat(transaction.advanceReadVersion()).hasSize(1);
+      }
 
       DeletionVector grown = storeVector(transaction, 2, 0);
       transaction.replaceVector(files.get(5000), grown);
@@ -154,7 +167,7 @@ class DeletionVectorTest extends DirectModeFixture {
 
       assertThat(listStagedLists(transaction)).isNotEmpty().isEqualTo(lists);
     }
-    Change change = Iterables.getOnlyElement(table.readChanges(2, 3, hasTag("a")));
+    Change change = Iterables.getOnlyElement(table.readChanges(3, 4, hasTag("a")));
     assertThat(change.removedFiles()).isEqualTo(files.subList(1, files.size()));
     assertThat(change.addedFiles().stream().sorted().toList())
         .isEqualTo(expected.subList(1, files.size()));
@@ -162,6 +175,33 @@ class DeletionVectorTest extends DirectModeFixture {
     table.writeCheckpoint();
     assertThat(table.verifyTable().problems()).isEmpty();
     assertThat(table.getSnapshot().getDeletedRowCount()).isEqualTo(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesAStagedRemovalOfAFileThatIsGoneAfterAdvancing(boolean isGoneAtFirstAttempt) {
+    List<DataFile> files = appendFiles(10_000);
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.removeFiles(transaction.scanFiles(hasTag("a")));
+      transaction.requestHold(Duration.ofMillis(1));
+      Runnable removeFile =
+          () -> {
+            try (Transaction other = table.beginTransaction()) {
+              other.removeFiles(files.subList(7, 8));
+              other.commitWithoutBatchId();
+            }
+          };
+      Runnable appendFile = () -> TestFiles.appendFiles(table, "a", 1);
+      (isGoneAtFirstAttempt ? removeFile : appendFile).run();
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class);
+      (isGoneAtFirstAttempt ? appendFile : removeFile).run();
+      transaction.releaseHold();
+      assertThat(transaction.advanceReadVersion()).hasSize(2);
+
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .hasMessageContaining("cannot be removed");
+    }
   }
 
   private List<ObjectInfo> listStagedLists(Transaction transaction) {

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * Compares the designs of a statement's last round, in virtual time with the latencies of S3
- * Standard. Arguments: a seed, the number of servers, and conflicting appends per second.
+ * Standard. Arguments: a seed, the number of servers, conflicting appends per second, and 1 if the
+ * last round writes an object or else 0.
  */
 public final class HoldBenchmark {
   private static final int STATEMENT_COUNT = 200;
@@ -28,13 +29,20 @@ public final class HoldBenchmark {
     int[] numbers = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
     for (int concurrency : List.of(1, 20)) {
       for (Design design : Design.values()) {
-        runDesign(createCluster(numbers[0], numbers[1]), design, concurrency, numbers[2]);
+        runDesign(
+            createCluster(numbers[0], numbers[1]),
+            design,
+            concurrency,
+            numbers[2],
+            numbers[3] == 1);
       }
     }
   }
 
-  private static void runDesign(Cluster cluster, Design design, int concurrency, int appendRate) {
+  private static void runDesign(
+      Cluster cluster, Design design, int concurrency, int appendRate, boolean writesUnderHold) {
     HoldWorkload workload = new HoldWorkload(cluster, design);
+    workload.writesUnderHold = writesUnderHold;
     workload.startAppends("a", appendRate);
     workload.startAppends("b", appendRate / 3);
     workload.appendTimes.clear();

@@ -9,6 +9,7 @@ import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
@@ -18,7 +19,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Statements that read partition "a", beside Poisson streams of appends to "a" and to "b". */
+/**
+ * Statements that read and extend partition "a", beside Poisson streams of appends to "a" and to
+ * "b".
+ */
 final class HoldWorkload {
   enum Design {
     IN_MEMORY_HOLD,
@@ -36,6 +40,9 @@ final class HoldWorkload {
   final List<Range<Long>> holdIntervals = new ArrayList<>();
 
   int lostHoldCount;
+
+  /** Whether a round under a hold finds a row to change, and so writes an object. */
+  boolean writesUnderHold = true;
 
   private final Cluster cluster;
   private final EventLoop loop;
@@ -143,6 +150,8 @@ final class HoldWorkload {
           .client
           .node()
           .completeAfter(Duration.ofSeconds(1))
+          .thenCompose(unused -> writeFile())
+          .thenAccept(transaction::addFiles)
           .thenCompose(unused -> Futures.repeatStep(this::runRound))
           .thenRun(
               () -> {
@@ -166,11 +175,17 @@ final class HoldWorkload {
               .thenCompose(unused -> table.client.node().completeAfter(redoTime))
               .thenCompose(
                   unused ->
-                      table.writeFiles(transaction.getFileAllocator(), List.of(new Row(1, "a", 1))))
+                      grantNanos != 0 && !writesUnderHold
+                          ? completedFuture(List.<DataFile>of())
+                          : writeFile())
               .thenCompose(unused -> transaction.commitWithoutBatchId())
               .thenApply(committed -> false),
           CommitConflictException.class,
           conflict -> startHold().thenApply(unused -> true));
+    }
+
+    private CompletableFuture<List<DataFile>> writeFile() {
+      return table.writeFiles(transaction.getFileAllocator(), List.of(new Row(1, "a", 1)));
     }
 
     private CompletableFuture<Void> startHold() {

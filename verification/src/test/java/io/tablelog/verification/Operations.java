@@ -90,7 +90,7 @@ final class Operations {
       case FIND_BATCH -> table.checkBatchLookup(batch);
       case ALTER -> alterTable();
       case CHECKPOINT -> table.client.getEngine().writeCheckpoint();
-      case UPGRADE -> table.table.upgradeFormat();
+      case UPGRADE -> table.table.upgradeFormat().thenRun(this::checkNumbering);
       case REPLACE ->
           loop.drawChance(0.3)
               ? table.table.upgradeFormat().thenCompose(unused -> replaceTable(batch))
@@ -266,6 +266,13 @@ final class Operations {
                   "P2: the change feed differs from the versions",
                   afterVersion);
             });
+  }
+
+  private void checkNumbering() {
+    loop.checkInvariant(
+        cluster.model.getHead().files().values().stream()
+            .allMatch(live -> live.file().hasLineage()),
+        "a file has no row ids after the upgrade");
   }
 
   private CompletableFuture<?> alterTable() {

@@ -2,19 +2,20 @@ package io.tablelog.core.commit;
 
 import static io.tablelog.core.commit.Refusals.requireCondition;
 
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.ConsumedUpload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.PartReference;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class Additions {
   private final DataChange change;
   private final Map<Upload, Long> keyDigests = new LinkedHashMap<>();
-  private final Set<String> vectorPaths = new HashSet<>();
+  private final Multiset<Upload> fileUploads = LinkedHashMultiset.create();
+  private final Multiset<String> vectorPaths = LinkedHashMultiset.create();
   private long replacedFileCount;
 
   /** Throws a ServiceException or an IllegalArgumentException if a file cannot be added. */
   Additions(DataChange change, ChangedFiles files) {
     this.change = change;
-    for (PartReference part : RequestValidator.listParts(change)) {
-      keyDigests.put(RequestValidator.parseMetadataKey(part), 0L);
-    }
+
     Map<String, DataFile> removedByPath =
         Maps.uniqueIndex(files.getRemoved(), DataFile::getPhysicalPath);
     for (DataFile file : files.getAdded()) {
@@ -41,12 +41,37 @@ final class Additions {
     }
   }
 
+  /** Adds the result for the files of {@code base}, except for those of {@code superseded}. */
+  void addUnchangedFiles(Additions base, Additions superseded) {
+    base.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, digest, Long::sum));
+    superseded.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, -digest, Long::sum));
+    fileUploads.addAll(Multisets.difference(base.fileUploads, superseded.fileUploads));
+    vectorPaths.addAll(Multisets.difference(base.vectorPaths, superseded.vectorPaths));
+    replacedFileCount += base.replacedFileCount - superseded.replacedFileCount;
+  }
+
   long getReplacedFileCount() {
     return replacedFileCount;
   }
 
   List<ConsumedUpload> listUploads() {
-    return keyDigests.entrySet().stream()
+    Map<Upload, Long> digests = new LinkedHashMap<>();
+    for (PartReference part : RequestValidator.listParts(change)) {
+      digests.put(RequestValidator.parseMetadataKey(part), 0L);
+    }
+    digests.putAll(Maps.filterKeys(keyDigests, fileUploads::contains));
+    for (String path : vectorPaths.elementSet()) {
+      requireCondition(
+          path.endsWith(DeletionVector.PATH_SUFFIX),
+          "The deletion vector's path=%s must end with %s",
+          path,
+          DeletionVector.PATH_SUFFIX);
+      digests.merge(
+          requireUpload(path, Upload.parseDataKey(path).orElse(null)),
+          Upload.hashKey(path),
+          Long::sum);
+    }
+    return digests.entrySet().stream()
         .map(
             upload ->
                 ConsumedUpload.newBuilder()
@@ -88,7 +113,7 @@ final class Additions {
     vector.ifPresent(
         next -> {
           replaced.findDeletionVector().ifPresent(current -> checkGrowth(current, next));
-          addVector(next);
+          vectorPaths.add(next.path());
         });
   }
 
@@ -113,27 +138,17 @@ final class Additions {
           path,
           change.getImportLocation());
     } else {
-      addObject(path, file.findUpload());
+      Upload upload = requireUpload(path, file.findUpload());
+      fileUploads.add(upload);
+      keyDigests.merge(upload, Upload.hashKey(path), Long::sum);
     }
-    file.findDeletionVector().ifPresent(this::addVector);
+    file.findDeletionVector().ifPresent(vector -> vectorPaths.add(vector.path()));
   }
 
-  private void addVector(DeletionVector vector) {
-    String path = vector.path();
-    if (vectorPaths.add(path)) {
-      requireCondition(
-          path.endsWith(DeletionVector.PATH_SUFFIX),
-          "The deletion vector's path=%s must end with %s",
-          path,
-          DeletionVector.PATH_SUFFIX);
-      addObject(path, Upload.parseDataKey(path).orElse(null));
-    }
-  }
-
-  private void addObject(String path, @Nullable Upload upload) {
+  private static Upload requireUpload(String path, @Nullable Upload upload) {
     if (upload == null) {
       throw RequestValidator.createKeyException(path, Upload.DATA_PREFIX);
     }
-    keyDigests.merge(upload, Upload.hashKey(path), Long::sum);
+    return upload;
   }
 }

@@ -129,6 +129,9 @@ public final class CommitLoop {
       prepareCommit(pending, () -> preparer.loadFiles(pending), false);
     } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal(pending)) {
       prepareCommit(pending, () -> preparer.checkHistory(pending, loaded), true);
+    } else if (pending.request.hasHold() && hasRefusal(pending) && !pending.headConfirmed) {
+      // The refusal then needs no I/O, during which its hold would already delay others.
+      enqueueOnConfirmedHead(pending);
     } else {
       enqueueCommit(pending);
     }
@@ -155,7 +158,8 @@ public final class CommitLoop {
   }
 
   private void enqueueCommit(PendingCommit pending) {
-    if (RequestClass.classifyCommit(pending.request) == RequestClass.RENEWAL) {
+    if (RequestClass.classifyCommit(pending.request) == RequestClass.RENEWAL
+        || pending.request.hasHold()) {
       queue.addFirst(pending);
     } else {
       queue.addLast(pending);
@@ -263,14 +267,18 @@ public final class CommitLoop {
     if (pending.headConfirmed) {
       deliverAnswer(pending, answer, state);
     } else {
-      resumeAfter(
-          probe.confirmHead(),
-          pending,
-          () -> {
-            pending.headConfirmed = true;
-            enqueueCommit(pending);
-          });
+      enqueueOnConfirmedHead(pending);
     }
+  }
+
+  private void enqueueOnConfirmedHead(PendingCommit pending) {
+    resumeAfter(
+        probe.confirmHead(),
+        pending,
+        () -> {
+          pending.headConfirmed = true;
+          enqueueCommit(pending);
+        });
   }
 
   private void admitAgain(PendingCommit pending) {

@@ -3,7 +3,6 @@ package io.tablelog.core.commit;
 import io.tablelog.core.commit.BatchTracker.StoredLookup;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.head.LogFollower;
-import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.TableState;
 import java.util.concurrent.CompletableFuture;
@@ -12,17 +11,14 @@ import java.util.concurrent.CompletableFuture;
 public final class CommitPreparer {
   private final LogFollower follower;
   private final HistoryChecker history;
-  private final PartStore parts;
 
-  public CommitPreparer(LogFollower follower, HistoryChecker history, PartStore parts) {
+  public CommitPreparer(LogFollower follower, HistoryChecker history) {
     this.follower = follower;
     this.history = history;
-    this.parts = parts;
   }
 
   CompletableFuture<Void> loadFiles(PendingCommit pending) {
-    return LoadedCommit.loadCommit(pending.request, parts)
-        .thenAccept(loaded -> pending.loaded = loaded);
+    return history.loadCommit(pending.request).thenAccept(loaded -> pending.loaded = loaded);
   }
 
   CompletableFuture<Void> lookUpBatch(PendingCommit pending) {

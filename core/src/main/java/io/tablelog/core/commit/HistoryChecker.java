@@ -4,6 +4,7 @@ import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.DataChange;
@@ -46,6 +47,7 @@ public final class HistoryChecker {
   private final VersionResolver versions;
   private final LogReader log;
   private final PartStore parts;
+  private final RecentAttempts attempts;
 
   public HistoryChecker(
       LogFollower follower,
@@ -58,14 +60,20 @@ public final class HistoryChecker {
     this.versions = versions;
     this.log = log;
     this.parts = parts;
+    this.attempts = new RecentAttempts(parts.getScheduler());
   }
 
   /** Returns the conflict that already dooms a running transaction, if any. */
   public CompletableFuture<Optional<Refusal>> findEarlyConflict(CommitRequest request) {
     RequestValidator.validateFileSets(request.getRecord().getEntry().getData());
-    return LoadedCommit.loadCommit(request, parts)
+    return loadCommit(request)
         .thenCompose(
             commit -> probe.confirmHead().thenCompose(state -> checkEarly(request, commit, state)));
+  }
+
+  CompletableFuture<LoadedCommit> loadCommit(CommitRequest request) {
+    return LoadedCommit.loadCommit(
+        request, parts, attempts.findAttempt(request.getRecord().getEntry().getData()));
   }
 
   /** Returns whether {@link #checkHistory} has anything to do for {@code commit}. */
@@ -145,7 +153,8 @@ public final class HistoryChecker {
     // A conflict names the entry that removed a file, so it is the better explanation.
     return findConflict(commit.readSet(), readVersion, state)
         .thenCombine(
-            findMissingFile(commit, state), (conflict, missing) -> conflict.or(() -> missing))
+            findMissingFile(request, commit, state),
+            (conflict, missing) -> conflict.or(() -> missing))
         .thenCompose(
             refusal ->
                 refusal.isEmpty() && entry.getData().getKind() == DataChange.Kind.RESTORE
@@ -221,29 +230,50 @@ public final class HistoryChecker {
                     files.addedLists(), List.of(FileList.of(decided), FileList.of(loaded))));
   }
 
-  private static CompletableFuture<Optional<Refusal>> findMissingFile(
-      LoadedCommit commit, TableState state) {
-    List<DataFile> removed = ImmutableList.copyOf(commit.files().getRemoved());
-    if (removed.isEmpty()) {
-      return completedFuture(Optional.empty());
-    }
-    return state
-        .files()
-        .findMissing(removed)
+  private CompletableFuture<Optional<Refusal>> findMissingFile(
+      CommitRequest request, LoadedCommit commit, TableState state) {
+    return listUncheckedRemovals(commit, state)
+        .thenCompose(
+            lists -> state.files().findMissing(ImmutableList.copyOf(Iterables.concat(lists))))
         .thenApply(
-            missing ->
-                missing.stream()
-                    .findFirst()
-                    .map(
-                        file ->
-                            Refusals.createRefusal(
-                                    Refusal.Reason.FILE_NOT_LIVE,
-                                    "File %s cannot be removed: it is not in version %d",
-                                    file.getPhysicalPath(),
-                                    state.getVersion())
-                                .toBuilder()
-                                .setFiles(FileList.of(List.of(file)).toBytes())
-                                .build()));
+            missing -> {
+              if (request.hasHold() && LoadedCommit.isStaged(request) && commit.damage() == null) {
+                attempts.putAttempt(
+                    new RecentAttempts.Attempt(
+                        request.getRecord().getEntry().getData(),
+                        commit.lists(),
+                        state.getVersion(),
+                        missing));
+              }
+              return missing.stream()
+                  .findFirst()
+                  .map(file -> refuseMissingFile(file, state.getVersion()));
+            });
+  }
+
+  /** Leaves out the files that an earlier attempt found live, unless an entry has removed any. */
+  private CompletableFuture<List<FileList>> listUncheckedRemovals(
+      LoadedCommit commit, TableState state) {
+    VerifiedLists lists = commit.lists();
+    if (lists.liveVersion() < state.getHeader().getIncarnation()
+        || lists.liveVersion() > state.getVersion()) {
+      return completedFuture(lists.removed().listFiles());
+    }
+    return findConflict(commit.readSet().withoutReads(), lists.liveVersion(), state)
+        .thenApply(
+            conflict ->
+                conflict.isEmpty() ? lists.uncheckedRemovals() : lists.removed().listFiles());
+  }
+
+  private static Refusal refuseMissingFile(DataFile file, long version) {
+    return Refusals.createRefusal(
+            Refusal.Reason.FILE_NOT_LIVE,
+            "File %s cannot be removed: it is not in version %d",
+            file.getPhysicalPath(),
+            version)
+        .toBuilder()
+        .setFiles(FileList.of(List.of(file)).toBytes())
+        .build();
   }
 
   private static long computeContentDigest(TableHeader header) {
@@ -279,7 +309,7 @@ public final class HistoryChecker {
             target ->
                 target
                     .files()
-                    .findMissing(ImmutableList.copyOf(commit.files().getAdded()))
+                    .findMissing(ImmutableList.copyOf(commit.getFiles().getAdded()))
                     // A file may have got its row ids after the target version.
                     .thenCompose(
                         missing ->

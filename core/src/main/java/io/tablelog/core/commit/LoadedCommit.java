@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.index.LoadedSet;
@@ -17,6 +18,7 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,38 +31,56 @@ import org.jspecify.annotations.Nullable;
  */
 record LoadedCommit(
     LogRecord record,
-    ChangedFiles files,
+    VerifiedLists lists,
     ReadSet readSet,
     RowIdAssignment rowIds,
     @Nullable List<Integer> partitionFieldIds,
     boolean needsVersion2,
     @Nullable DamagedPartException damage) {
 
-  static CompletableFuture<LoadedCommit> loadCommit(CommitRequest request, PartStore parts) {
+  /** {@code previous} is an attempt that {@code request} amends, or null. */
+  static CompletableFuture<LoadedCommit> loadCommit(
+      CommitRequest request, PartStore parts, RecentAttempts.@Nullable Attempt previous) {
+    DataChange change = request.getRecord().getEntry().getData();
     if (!request.getRecord().getEntry().hasData()) {
       return completedFuture(
           new LoadedCommit(
               request.getRecord(),
-              ChangedFiles.NONE,
+              VerifiedLists.verifyAll(change, LoadedSet.EMPTY, LoadedSet.EMPTY),
               new ReadSet(request, ChangedFiles.NONE),
               RowIdAssignment.NONE,
               null,
               /* needsVersion2= */ false,
               null));
     }
-    DataChange change = request.getRecord().getEntry().getData();
-    CompletableFuture<LoadedCommit> commit =
-        FileSets.loadVerified(change.getAdded(), parts)
+    Function<FileSet, CompletableFuture<LoadedSet>> loadSet =
+        set ->
+            previous == null ? FileSets.loadVerified(set, parts) : FileSets.loadAmended(set, parts);
+    CompletableFuture<VerifiedLists> lists =
+        loadSet
+            .apply(change.getAdded())
             .thenCombineAsync(
-                FileSets.loadVerified(change.getRemoved(), parts),
-                (added, removed) -> createCommit(request, added, removed, null),
+                loadSet.apply(change.getRemoved()),
+                (added, removed) ->
+                    previous == null
+                        ? VerifiedLists.verifyAll(change, added, removed)
+                        : VerifiedLists.verifyDifference(previous, change, added, removed),
                 isStaged(request)
                     ? parts.getScheduler().getUrgentExecutor()
                     : MoreExecutors.directExecutor());
     return Futures.recoverFailure(
-        commit,
+        lists.thenApply(verified -> createCommit(request, verified, null)),
         DamagedPartException.class,
-        damage -> completedFuture(createCommit(request, LoadedSet.EMPTY, LoadedSet.EMPTY, damage)));
+        damage ->
+            completedFuture(
+                createCommit(
+                    request,
+                    VerifiedLists.verifyAll(change, LoadedSet.EMPTY, LoadedSet.EMPTY),
+                    damage)));
+  }
+
+  ChangedFiles getFiles() {
+    return lists.getFiles();
   }
 
   long getTransactionLeaseId() {
@@ -73,12 +93,9 @@ record LoadedCommit(
   }
 
   private static LoadedCommit createCommit(
-      CommitRequest request,
-      LoadedSet added,
-      LoadedSet removed,
-      @Nullable DamagedPartException damage) {
-    ChangedFiles files = new ChangedFiles(added.listFiles(), removed.listFiles());
-    Additions additions = new Additions(request.getRecord().getEntry().getData(), files);
+      CommitRequest request, VerifiedLists lists, @Nullable DamagedPartException damage) {
+    ChangedFiles files = lists.getFiles();
+    Additions additions = lists.additions();
     LogRecord.Builder record = request.getRecord().toBuilder();
     DataChange change =
         record
@@ -91,9 +108,9 @@ record LoadedCommit(
             .build();
     return new LoadedCommit(
         record.build(),
-        files,
+        lists,
         new ReadSet(request, files),
-        new RowIdAssignment(added),
+        new RowIdAssignment(lists.added()),
         findPartitionFieldIds(files),
         usesVersion2(change, files),
         damage);

@@ -56,6 +56,22 @@ final class ReadSet {
                 removedRange.upperEndpoint().getPartition());
   }
 
+  private ReadSet(ReadSet removals) {
+    readVersion = removals.readVersion;
+    restores = false;
+    addsVectors = false;
+    predicates = List.of();
+    statistics = StatisticsSelection.NONE;
+    removedFiles = removals.removedFiles;
+    removedRange = removals.removedRange;
+    removedPartitions = removals.removedPartitions;
+  }
+
+  /** Returns the set of a transaction that only removes the same files. */
+  ReadSet withoutReads() {
+    return new ReadSet(this);
+  }
+
   /** Returns whether no entry can conflict, as for a blind append. */
   boolean isEmpty() {
     return predicates.isEmpty() && removedFiles.isEmpty();

@@ -32,8 +32,8 @@ final class Reservations {
 
   private record Timer(Key key, BoundPredicate predicate, long endNanos) {
     boolean coversCommit(LoadedCommit commit) {
-      return (key.kind() != Kind.REWRITES || !commit.files().removedLists().isEmpty())
-          && Iterables.any(commit.files().getAll(), predicate::mayMatch);
+      return (key.kind() != Kind.REWRITES || !commit.getFiles().removedLists().isEmpty())
+          && Iterables.any(commit.getFiles().getAll(), predicate::mayMatch);
     }
   }
 

@@ -92,7 +92,7 @@ public final class TableEngine implements TableBackend {
             probe,
             log,
             writer,
-            new CommitPreparer(follower, history, parts),
+            new CommitPreparer(follower, history),
             scheduler,
             settings.serverAddress(),
             checkpointer::handleCreation);

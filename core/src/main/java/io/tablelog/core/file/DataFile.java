@@ -328,7 +328,10 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof DataFile file && withoutLineage().compareTo(file.withoutLineage()) == 0;
+    return other instanceof DataFile file
+        && (compareTo(file) == 0
+            || (computePathHash() == file.computePathHash()
+                && withoutLineage().compareTo(file.withoutLineage()) == 0));
   }
 
   @Override

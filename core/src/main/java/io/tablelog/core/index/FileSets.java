@@ -3,16 +3,19 @@ package io.tablelog.core.index;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.PartEdit;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +57,7 @@ public final class FileSets {
             part ->
                 PartCodec.loadPart(part, store, LoadPriority.INTERACTIVE)
                     .thenApply(files -> files.added().getBlocks()))
-        .thenApply(parts -> new LoadedSet(inlineFiles, parts).listFiles());
+        .thenApply(parts -> new LoadedSet(inlineFiles, parts, List.of()).listFiles());
   }
 
   /**
@@ -66,14 +69,52 @@ public final class FileSets {
       return Work.computeValue(
           store.getScheduler().getBackgroundExecutor(),
           set.getInlineFiles().size() > 256 << 10,
-          () -> checkFiles(set, List.of()));
+          () -> checkSet(set, List.of()));
     }
-    return Futures.callOperation(
-        () ->
-            Futures.mapConcurrently(
-                    set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
-                .thenCompose(
-                    parts -> Work.computeUrgently(store, true, () -> checkFiles(set, parts))));
+    return Futures.mapConcurrently(
+            set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
+        .thenCompose(parts -> Work.computeUrgently(store, true, () -> checkSet(set, parts)));
+  }
+
+  /**
+   * Like {@link #loadVerified}, for a set whose parts have been verified under other edits. The
+   * caller must still call {@link #checkDifference}.
+   */
+  public static CompletableFuture<LoadedSet> loadAmended(FileSet set, PartStore store) {
+    return Futures.mapConcurrently(
+            set.getPartsList(), LOAD_CONCURRENCY, part -> loadStoredPart(part, store))
+        .thenApply(parts -> applyEdits(set, parts));
+  }
+
+  /** Returns whether two sets have the same staged parts, whatever their edits. */
+  public static boolean haveSameParts(FileSet left, FileSet right) {
+    return Lists.transform(left.getPartsList(), PartEdits::clearEdit)
+        .equals(Lists.transform(right.getPartsList(), PartEdits::clearEdit));
+  }
+
+  /**
+   * Checks the totals and paths of {@code set}, which has the files of the verified {@code base}
+   * except at some paths.
+   *
+   * @param before all files of {@code base} at those paths
+   * @param after all files of {@code set} at those paths
+   */
+  public static void checkDifference(
+      FileSet base, FileSet set, List<FileList> before, List<FileList> after) {
+    FileSet.Builder totals = base.toBuilder();
+    addTotals(totals, before, -1);
+    addTotals(totals, after, 1);
+    checkArgument(
+        totals.getFileCount() == set.getFileCount()
+            && totals.getRowCount() == set.getRowCount()
+            && totals.getByteCount() == set.getByteCount()
+            && totals.getDeletedRowCount() == set.getDeletedRowCount()
+            && totals.getDigest() == set.getDigest()
+            && totals.getLineageDigest() == set.getLineageDigest(),
+        "The counts or the digest of a file set with fileCount=%s differ from its %s files",
+        set.getFileCount(),
+        totals.getFileCount());
+    checkDistinctPaths(after, after.stream().mapToInt(FileList::size).sum());
   }
 
   /** Returns whether {@code set} was changed after staging, which needs format version 2. */
@@ -95,7 +136,13 @@ public final class FileSets {
         .overlapsRange(PartitionRanges.coverPartitions(first, last));
   }
 
-  private static CompletableFuture<List<FileList>> loadVerifiedPart(
+  private static CompletableFuture<FilePart> loadVerifiedPart(
+      PartReference reference, PartStore store) {
+    return Futures.callOperation(() -> loadStoredPart(reference, store))
+        .thenCompose(part -> Work.computeUrgently(store, true, () -> checkPart(reference, part)));
+  }
+
+  private static CompletableFuture<FilePart> loadStoredPart(
       PartReference reference, PartStore store) {
     checkArgument(
         reference.getByteCount() > 0 && reference.getByteCount() <= PartCodec.MAX_BYTE_COUNT,
@@ -107,12 +154,10 @@ public final class FileSets {
         !reference.getEdit().hasLineage(),
         "Part %s has a lineage, which only a committer assigns",
         reference.getKey());
-    return PartCodec.loadPart(
-            reference.toBuilder().clearEdit().build(), store, LoadPriority.INTERACTIVE)
-        .thenCompose(part -> Work.computeUrgently(store, true, () -> checkPart(reference, part)));
+    return PartCodec.loadPart(PartEdits.clearEdit(reference), store, LoadPriority.INTERACTIVE);
   }
 
-  private static List<FileList> checkPart(PartReference reference, FilePart part) {
+  private static FilePart checkPart(PartReference reference, FilePart part) {
     checkArgument(
         part.removed().getFileCount() == 0, "Staged part %s has removals", reference.getKey());
     part.added().getBlocks().forEach(FileList::checkEncoding);
@@ -120,7 +165,7 @@ public final class FileSets {
         PartCodec.summarizePart(part, 0).equals(reference.getFiles()),
         "The summary of staged part %s differs from its files",
         reference.getKey());
-    return PartEdits.applyEdit(part, reference.getEdit()).added().getBlocks();
+    return part;
   }
 
   private static void checkOrder(Iterable<FileList> lists) {
@@ -136,23 +181,23 @@ public final class FileSets {
     }
   }
 
-  private static LoadedSet checkFiles(FileSet set, List<List<FileList>> parts) {
-    checkOrder(Iterables.concat(parts));
-    LoadedSet loaded = new LoadedSet(FileList.fromBytes(set.getInlineFiles()), parts);
-    List<FileList> lists = loaded.listFiles();
-    FileSet.Builder totals = computeTotals(lists);
-    checkArgument(
-        totals.getFileCount() == set.getFileCount()
-            && totals.getRowCount() == set.getRowCount()
-            && totals.getByteCount() == set.getByteCount()
-            && totals.getDeletedRowCount() == set.getDeletedRowCount()
-            && totals.getDigest() == set.getDigest()
-            && totals.getLineageDigest() == set.getLineageDigest(),
-        "The counts or the digest of a file set with fileCount=%s differ from its %s files",
-        set.getFileCount(),
-        totals.getFileCount());
-    checkDistinctPaths(lists, Math.toIntExact(totals.getFileCount()));
+  private static LoadedSet checkSet(FileSet set, List<FilePart> parts) {
+    checkOrder(Iterables.concat(Lists.transform(parts, part -> part.added().getBlocks())));
+    LoadedSet loaded = applyEdits(set, parts);
+    checkDifference(FileSet.getDefaultInstance(), set, List.of(), loaded.listFiles());
     return loaded;
+  }
+
+  private static LoadedSet applyEdits(FileSet set, List<FilePart> parts) {
+    List<List<FileList>> editedParts = new ArrayList<>();
+    List<DataFile> skippedFiles = new ArrayList<>();
+    for (int index = 0; index < parts.size(); index++) {
+      FilePart part = parts.get(index);
+      PartEdit edit = set.getParts(index).getEdit();
+      editedParts.add(PartEdits.applyEdit(part, edit).added().getBlocks());
+      skippedFiles.addAll(Lists.transform(edit.getSkippedIndexesList(), part.added()::getFile));
+    }
+    return new LoadedSet(FileList.fromBytes(set.getInlineFiles()), editedParts, skippedFiles);
   }
 
   private static void checkDistinctPaths(List<FileList> lists, int fileCount) {
@@ -170,7 +215,7 @@ public final class FileSets {
         Set<String> paths = new HashSet<>();
         lists.stream()
             .flatMap(List::stream)
-            .map(DataFile::getPath)
+            .map(DataFile::getPhysicalPath)
             .forEach(path -> checkArgument(paths.add(path), "path=%s is listed twice", path));
         return;
       }
@@ -178,29 +223,26 @@ public final class FileSets {
   }
 
   static FileSet.Builder computeTotals(List<FileList> lists) {
-    long fileCount = 0;
-    long rowCount = 0;
-    long byteCount = 0;
-    long deletedRowCount = 0;
-    long digest = 0;
-    long lineageDigest = 0;
-    for (FileList list : lists) {
-      fileCount += list.size();
-      digest += list.getDigest();
-      for (DataFile file : list) {
-        rowCount += file.getPhysicalRowCount();
-        deletedRowCount += file.getDeletedRowCount();
-        lineageDigest += file.computeLineageHash();
-        byteCount += file.getByteCount();
-        checkArgument(rowCount >= 0 && byteCount >= 0, "The totals of a file set exceed 63 bits");
-      }
+    FileSet.Builder totals = FileSet.newBuilder();
+    addTotals(totals, lists, 1);
+    return totals;
+  }
+
+  /** Adds the files of {@code lists} to {@code totals}, or subtracts them if {@code sign} is -1. */
+  static void addTotals(FileSet.Builder totals, List<FileList> lists, int sign) {
+    for (DataFile file : Iterables.concat(lists)) {
+      long deletedRowCount = file.getDeletedRowCount();
+      totals
+          .setFileCount(totals.getFileCount() + sign)
+          .setRowCount(totals.getRowCount() + sign * (file.getPhysicalRowCount() - deletedRowCount))
+          .setDeletedRowCount(totals.getDeletedRowCount() + sign * deletedRowCount)
+          .setByteCount(totals.getByteCount() + sign * file.getByteCount())
+          .setDigest(totals.getDigest() + sign * file.computeHash())
+          .setLineageDigest(totals.getLineageDigest() + sign * file.computeLineageHash());
+      long physicalRowCount = totals.getRowCount() + totals.getDeletedRowCount();
+      checkArgument(
+          physicalRowCount >= 0 && totals.getByteCount() >= 0,
+          "The totals of a file set exceed 63 bits");
     }
-    return FileSet.newBuilder()
-        .setFileCount(fileCount)
-        .setRowCount(rowCount - deletedRowCount)
-        .setDeletedRowCount(deletedRowCount)
-        .setByteCount(byteCount)
-        .setDigest(digest)
-        .setLineageDigest(lineageDigest);
   }
 }

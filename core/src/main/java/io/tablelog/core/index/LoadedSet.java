@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +9,11 @@ import java.util.List;
  * All files of a file set.
  *
  * @param parts the files of each staged part, in the order of the set's references
+ * @param skippedFiles the staged files that are not in the set
  */
-public record LoadedSet(FileList inlineFiles, List<List<FileList>> parts) {
-  public static final LoadedSet EMPTY = new LoadedSet(FileList.EMPTY, List.of());
+public record LoadedSet(
+    FileList inlineFiles, List<List<FileList>> parts, List<DataFile> skippedFiles) {
+  public static final LoadedSet EMPTY = new LoadedSet(FileList.EMPTY, List.of(), List.of());
 
   /** Returns the staged and then the inline files, in non-empty lists. */
   public List<FileList> listFiles() {

@@ -54,7 +54,7 @@ final class PartCodec {
         reference,
         FILES,
         () ->
-            loadPart(reference.toBuilder().clearEdit().build(), store, priority)
+            loadPart(PartEdits.clearEdit(reference), store, priority)
                 .thenCompose(
                     stored ->
                         Work.computeUrgently(

@@ -5,12 +5,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.UnnumberedFiles;
 import io.tablelog.core.format.PartEdit;
+import io.tablelog.core.format.PartReference;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Turns a staged part into the files that its entry adds or removes. */
 final class PartEdits {
   private PartEdits() {}
+
+  static PartReference clearEdit(PartReference reference) {
+    return reference.toBuilder().clearEdit().build();
+  }
 
   /** Throws {@link IllegalArgumentException} if {@code edit} does not fit {@code part}. */
   static FilePart applyEdit(FilePart part, PartEdit edit) {

@@ -9,7 +9,6 @@ import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
@@ -66,8 +65,8 @@ public final class StagedFiles {
       return set;
     }
     FileSet.Builder amended = set.toBuilder();
-    addTotals(amended, withdrawn, -1);
-    addTotals(amended, added, 1);
+    FileSets.addTotals(amended, List.of(FileList.of(withdrawn)), -1);
+    FileSets.addTotals(amended, List.of(FileList.of(added)), 1);
     if (!parts.isEmpty()) {
       withdrawn.forEach(file -> skipFile(amended, file));
     }
@@ -87,15 +86,5 @@ public final class StagedFiles {
         .getPartsBuilder(partIndex)
         .getEditBuilder()
         .addSkippedIndexes(parts.get(partIndex).added().findIndex(file.getSortKey()));
-  }
-
-  private static void addTotals(FileSet.Builder set, Collection<DataFile> files, int sign) {
-    FileSet.Builder totals = FileSets.computeTotals(List.of(FileList.of(files)));
-    set.setFileCount(set.getFileCount() + sign * totals.getFileCount())
-        .setRowCount(set.getRowCount() + sign * totals.getRowCount())
-        .setDeletedRowCount(set.getDeletedRowCount() + sign * totals.getDeletedRowCount())
-        .setByteCount(set.getByteCount() + sign * totals.getByteCount())
-        .setDigest(set.getDigest() + sign * totals.getDigest())
-        .setLineageDigest(set.getLineageDigest() + sign * totals.getLineageDigest());
   }
 }

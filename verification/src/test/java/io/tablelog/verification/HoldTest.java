@@ -1,0 +1,182 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.verification.HoldWorkload.Design;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Holds let a transaction finish beside appends, and delay those only briefly. */
+class HoldTest extends ScenarioTest {
+  private static final RowFilter READ_ROWS = RowFilter.matchTag("a");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delaysOnlyConflictingAppendsUntilTheHolderCommits(boolean usesServer) {
+    if (usesServer) {
+      cluster.startServer("server");
+    }
+    CheckedTable.PreparedAppend conflicting = prepareAppend("a");
+    CheckedTable.PreparedAppend other = prepareAppend("b");
+    AsyncTransaction holder = refuseCommit(beginReader(), 1);
+    assertThat(holder.isHolding()).isTrue();
+
+    CompletableFuture<Committed> delayed = conflicting.commitBatch(createBatchId());
+    long otherVersion = loop.awaitResult(other.commitBatch(createBatchId())).version();
+    assertThat(loop.awaitResult(holder.advanceReadVersion())).hasSize(1);
+
+    assertThat(loop.awaitResult(holder.commitWithoutBatchId()).version())
+        .isEqualTo(otherVersion + 1);
+    assertThat(loop.awaitResult(delayed).version()).isEqualTo(otherVersion + 2);
+  }
+
+  @Test
+  void advancesWithoutIoAndSharesOneLogObjectWithTheDelayedAppend() {
+    cluster.checkpointObjectCount = Long.MAX_VALUE;
+    cluster.startServer("server");
+    CheckedTable.PreparedAppend append = prepareAppend("a");
+    AsyncTransaction holder = beginReader();
+    appendRow(openTable(), "a");
+    long sequence = model.getSequence();
+    refuseCommit(holder, 0);
+    CompletableFuture<Committed> delayed = append.commitBatch(createBatchId());
+    loop.advanceTime(Duration.ofMillis(100));
+
+    assertThat(holder.advanceReadVersion()).isCompleted();
+    loop.awaitResult(CompletableFuture.allOf(holder.commitWithoutBatchId(), delayed));
+
+    assertThat(model.getSequence()).isEqualTo(sequence + 1);
+  }
+
+  @Test
+  void endsAHoldWhenItIsReleasedOrExpires() {
+    cluster.startServer("server");
+    CheckedTable writer = openTable();
+    AsyncTransaction released = refuseCommit(beginReader(), 1);
+    loop.awaitResult(released.releaseHold());
+    CompletableFuture<Committed> first = writer.appendRows(createBatchId(), createRows("a"));
+    loop.advanceTime(Duration.ofMillis(400));
+    assertThat(first).isCompleted();
+
+    AsyncTransaction abandoned = refuseCommit(beginReader(), 1);
+    CompletableFuture<Committed> second = writer.appendRows(createBatchId(), createRows("a"));
+    loop.advanceTime(Duration.ofMillis(500));
+    assertThat(second).isNotDone();
+    loop.advanceTime(Duration.ofMillis(500));
+    assertThat(second).isCompleted();
+    assertThat(abandoned.isHolding()).isFalse();
+  }
+
+  @Test
+  void deniesAHoldWhileManyFilesOrAnotherStatementAreUnexamined() {
+    cluster.startServer("server");
+    assertThat(refuseCommit(beginReader(), 65).isHolding()).isFalse();
+
+    AsyncTransaction transaction = beginReader();
+    deleteRows("a");
+    assertThat(refuseCommit(transaction, 0).isHolding()).isFalse();
+  }
+
+  @Test
+  void logsTheThirdHoldSoThatADirectWriterHonoursIt() {
+    cluster.startServer("server");
+    CheckedTable direct =
+        loop.awaitResult(CheckedTable.loadTable(cluster, cluster.startClient("direct", false)));
+    AsyncTransaction holder = beginReader();
+    for (int count = 0; count < 3; count++) {
+      loop.advanceTime(Duration.ofSeconds(5));
+      refuseCommit(holder, 1);
+      loop.awaitResult(holder.advanceReadVersion());
+    }
+    assertThat(holder.getLostHoldCount()).isEqualTo(2);
+
+    CompletableFuture<Committed> delayed = direct.appendRows(createBatchId(), createRows("a"));
+    loop.advanceTime(Duration.ofMillis(900));
+
+    assertThat(loop.awaitResult(holder.commitWithoutBatchId()).version())
+        .isLessThan(loop.awaitResult(delayed).version());
+  }
+
+  @Test
+  void delaysADeletionButNoAppendForARewriteReservation() {
+    appendAndClose("a");
+    AsyncTransaction holder = beginReader();
+    loop.awaitResult(holder.reserveRewrites(READ_ROWS.predicate(), Duration.ofMinutes(1)));
+
+    CompletableFuture<Committed> append = openTable().appendRows(createBatchId(), createRows("a"));
+    loop.advanceTime(Duration.ofSeconds(5));
+    CompletableFuture<Committed> deletion =
+        prepareRewrite(openTable(), RewriteJob.Plan.createDeletion(READ_ROWS))
+            .commitBatch(createBatchId(), 0);
+    loop.advanceTime(Duration.ofSeconds(5));
+    assertThat(append).isCompleted();
+    assertThat(deletion).isNotDone();
+
+    loop.awaitResult(holder.close());
+    loop.advanceTime(Duration.ofSeconds(1));
+    assertThat(deletion).isCompleted();
+  }
+
+  @Test
+  void sharesOneBudgetAmongTwentyStatements() {
+    cluster.startServer("server");
+    HoldWorkload workload = runWorkload(20, Duration.ofMillis(300));
+
+    List<Range<Long>> holds = workload.holdIntervals;
+    long heldNanos =
+        holds.stream().mapToLong(hold -> hold.upperEndpoint() - hold.lowerEndpoint()).sum();
+    assertThat(holds).hasSizeGreaterThan(10);
+    assertThat(3 * heldNanos)
+        .isLessThan(Iterables.getLast(holds).upperEndpoint() - holds.get(0).lowerEndpoint());
+    assertThat(workload.appendTimes.get("a")).allMatch(time -> time.toMillis() < 1000);
+  }
+
+  @Test
+  void finishesAStatementWhoseRoundsAreTooLongAndTooLargeForTheFirstHold() {
+    cluster.startServer("server");
+
+    assertThat(runWorkload(1, Duration.ofSeconds(4)).lostHoldCount).isEqualTo(4);
+  }
+
+  private HoldWorkload runWorkload(int statementCount, Duration redoTime) {
+    cluster.checkpointObjectCount = EngineSettings.createDefault().checkpointObjectCount();
+    HoldWorkload workload = new HoldWorkload(cluster, Design.IN_MEMORY_HOLD);
+    workload.startAppends("a", 30);
+    workload.runStatements(statementCount, redoTime);
+    workload.stopAppends();
+    return workload;
+  }
+
+  private CheckedTable.PreparedAppend prepareAppend(String tag) {
+    return loop.awaitResult(openTable().prepareAppend(createRows(tag)));
+  }
+
+  private AsyncTransaction beginReader() {
+    AsyncTransaction transaction = loop.awaitResult(openTable().table.beginTransaction());
+    transaction.recordRead(READ_ROWS.predicate());
+    transaction.requestHold(Duration.ofSeconds(10));
+    return transaction;
+  }
+
+  /** Commits {@code appendCount} conflicting appends, and then has {@code transaction} refused. */
+  @CanIgnoreReturnValue
+  private AsyncTransaction refuseCommit(AsyncTransaction transaction, int appendCount) {
+    CheckedTable writer = openTable();
+    for (int count = 0; count < appendCount; count++) {
+      appendRow(writer, "a");
+    }
+    assertFailure(transaction.commitWithoutBatchId(), CommitConflictException.class);
+    return transaction;
+  }
+}
