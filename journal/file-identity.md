@@ -33,7 +33,7 @@ encoding can sort between an addition and its removal.
 
 ## What the attributes are designed for
 
-None of this is built yet, beyond the encoding.
+These were the plans when the encoding was fixed. [deletion-vectors.md](deletion-vectors.md) records how the first two turned out.
 
 - **Vectors.** The index is a multiset whose terms merge in any order, so "the newest vector wins" has no meaning in it. With the vector in the identity, a replacement is a removal and an addition, and
   the existing check that a removed file is live refuses a stale vector. Cleanup and restore must then compare paths, not files. Several files may name one Puffin object.
