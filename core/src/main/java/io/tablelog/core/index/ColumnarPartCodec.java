@@ -110,6 +110,10 @@ final class ColumnarPartCodec {
         .thenApply(loaded -> body.withStatistics(new StatisticsColumns(loaded, false)));
   }
 
+  static void evictComplete(PartReference part, PartStore store) {
+    store.evictCached(part, COMPLETE);
+  }
+
   static boolean isCompleteCached(PartReference part, PartStore store) {
     return store.findEntry(part, COMPLETE) != null;
   }

@@ -26,10 +26,7 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
 
   CompletableFuture<List<PartReference>> writeOutput(PartLayout layout, PartWriter writer) {
     PartStore store = writer.getStore();
-    return Futures.collectResults(
-            inputs.stream()
-                .map(input -> input.loadFiles(StatisticsSelection.ALL, store, LoadPriority.BULK))
-                .toList())
+    return Futures.collectResults(inputs.stream().map(input -> loadInput(input, store)).toList())
         .thenCompose(
             parts ->
                 Work.computeValue(
@@ -40,6 +37,20 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
             run ->
                 PartCodec.writeParts(
                     run, keepsTier ? tier : chooseTier(run, tier, store), layout, writer));
+  }
+
+  /**
+   * The merge replaces {@code input}, so the columns that no scan uses do not stay in the cache.
+   */
+  private static CompletableFuture<FilePart> loadInput(Source input, PartStore store) {
+    return input
+        .loadFiles(StatisticsSelection.ALL, store, LoadPriority.BULK)
+        .whenComplete(
+            (files, failure) -> {
+              if (input instanceof StoredPart part) {
+                ColumnarPartCodec.evictComplete(part.getReference(), store);
+              }
+            });
   }
 
   private List<FilePart> mergeParts(List<FilePart> parts, PartLayout layout, PartStore store) {

@@ -144,7 +144,7 @@ public final class PartCache {
     return limiter;
   }
 
-  private synchronized void evictEntry(Key key) {
+  synchronized void evictEntry(Key key) {
     CacheEntry<?> entry = entries.remove(key);
     if (entry != null) {
       getQueue(key).removeEntry(key);

@@ -177,6 +177,11 @@ public final class PartStore {
     cache.putValue(createKey(part, variant), value);
   }
 
+  /** Frees a cached value, if there is one. */
+  public void evictCached(PartReference part, Variant<?> variant) {
+    cache.evictEntry(createKey(part, variant));
+  }
+
   /**
    * Frees this table's cached values that are outside {@code referencedKeys} and have not been used
    * since the previous call, which spares recent versions and commits in progress. Takes time in
