@@ -48,7 +48,7 @@ public final class RowChangeTimings {
     Path input = directory.resolve("input.parquet");
     try (Catalog catalog = Catalog.openWarehouse(warehouse);
         DataEngine engine = DataEngine.openEngine();
-        Statement duckdb = DriverManager.getConnection("jdbc:duckdb:").createStatement()) {
+        Statement duckdb = DriverManager.getConnection("jdbc:duckdb:;threads=" + Runtime.getRuntime().availableProcessors()).createStatement()) {
       Table table =
           catalog.createTable(
               "t",
@@ -61,6 +61,12 @@ public final class RowChangeTimings {
       }
       long baseVersion = table.getSnapshot().getVersion();
       System.err.printf("%s files, %s MB%n", table.getSnapshot().getFileCount(), table.getSnapshot().getByteCount() / 1_000_000);
+      // No statement can be faster than a scan of the columns by which it finds its rows.
+      for (String columns : List.of("user_id", "user_id", "user_id", "id, part", "id, part", "id, part")) {
+        long startNanos = System.nanoTime();
+        duckdb.execute("SELECT max(hash(%s)) FROM '%s/t/data/**/*.parquet'".formatted(columns, warehouse));
+        System.out.printf("scan %s\tduckdb\t%s ms%n", columns, (System.nanoTime() - startNanos) / 1_000_000);
+      }
       for (RowChange change : CHANGES.stream().filter(candidate -> candidate.name().matches(arguments[5])).toList()) {
         duckdb.execute("COPY (%s WHERE %s) TO '%s'".formatted(selectRows(rowCount * 11 / 10, 2), change.condition(), input));
         ResultSet counts = duckdb.executeQuery("SELECT count(*) FILTER (id < %1$s), count(*) FILTER (id >= %1$s) FROM '%2$s'".formatted(rowCount, input));

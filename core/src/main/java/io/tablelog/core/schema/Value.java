@@ -114,7 +114,15 @@ public final class Value implements Comparable<Value>, Serializable {
 
   /** Decodes an integer, a boolean, days, microseconds, or an unscaled decimal that fits. */
   public long toLong() {
-    return toBigInteger().longValueExact();
+    int length = bytes.length - 1;
+    if (length < 0 || length >= Long.BYTES || bytes[0] != encodeHeader(bytes[0] >= 0, length)) {
+      return toBigInteger().longValueExact();
+    }
+    long value = bytes[0] >= 0 ? -1 : 0;
+    for (int index = 1; index <= length; index++) {
+      value = (value << 8) | Byte.toUnsignedInt(bytes[index]);
+    }
+    return value;
   }
 
   public BigInteger toBigInteger() {

@@ -23,9 +23,9 @@ abstract class LocalStatement implements Statement, RowEngine {
     this.session = session;
     this.table = table;
     this.definition = definition;
-    int threadCount =
-        Integer.parseInt(session.queryTexts("SELECT current_setting('threads')").get(0));
-    this.execution = new ThreadExecution(threadCount, session.getDatabase().getProgress());
+    this.execution =
+        new ThreadExecution(
+            session.getDatabase().getThreadCount(), session.getDatabase().getProgress());
   }
 
   @Override

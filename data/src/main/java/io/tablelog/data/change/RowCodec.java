@@ -9,7 +9,6 @@ import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,14 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a row as the sequence of its values. Each starts with a byte that tells null from a
- * value; byte strings, lists and maps then have their lengths. Not thread-safe.
+ * value; byte strings, lists and maps then have their lengths. Numbers are zigzag varints, so that
+ * more rows fit in memory. Not thread-safe.
  */
 final class RowCodec {
-  private ByteBuffer buffer = wrapRow(new byte[1024]);
+  private static final int MAX_NUMBER_BYTE_COUNT = 10;
 
-  static ByteBuffer wrapRow(byte[] row) {
-    return ByteBuffer.wrap(row).order(ByteOrder.LITTLE_ENDIAN);
-  }
+  private ByteBuffer buffer = ByteBuffer.allocate(1024);
 
   byte[] encodeRow(RowBatch batch, int rowIndex) {
     buffer.clear();
@@ -38,16 +36,14 @@ final class RowCodec {
     return row;
   }
 
-  /**
-   * Appends the next value of {@code row}, which comes from {@link #wrapRow}, to {@code target}.
-   */
+  /** Appends the next value of {@code row} to {@code target}. */
   static void decodeValue(ByteBuffer row, ColumnVector target) {
     if (row.get() == 0) {
       target.appendNull();
     } else if (target instanceof LongVector longs) {
-      longs.appendLong(row.getLong());
+      longs.appendLong(readNumber(row));
     } else if (target instanceof BinaryVector bytes) {
-      int length = row.getInt();
+      int length = (int) readNumber(row);
       bytes.appendBytes(row.array(), row.arrayOffset() + row.position(), length);
       row.position(row.position() + length);
     } else {
@@ -58,7 +54,7 @@ final class RowCodec {
   private static Object decodeNested(ByteBuffer row, Type type) {
     List<ColumnVector> children = createChildVectors(type);
     List<@Nullable Object> elements = new ArrayList<>();
-    for (int index = 0, count = row.getInt(); index < count; index++) {
+    for (int index = 0, count = (int) readNumber(row); index < count; index++) {
       ColumnVector child = children.get(index % children.size());
       decodeValue(row, child);
       elements.add(child.getObject(child.getSize() - 1));
@@ -74,15 +70,15 @@ final class RowCodec {
   }
 
   private void encodeValue(ColumnVector column, int index) {
-    reserveBytes(1 + Long.BYTES);
+    reserveBytes(1 + MAX_NUMBER_BYTE_COUNT);
     buffer.put((byte) (column.isNull(index) ? 0 : 1));
     if (column.isNull(index)) {
       return;
     }
     if (column instanceof LongVector longs) {
-      buffer.putLong(longs.getLong(index));
+      writeNumber(longs.getLong(index));
     } else if (column instanceof BinaryVector bytes) {
-      buffer.putInt(bytes.getLength(index));
+      writeNumber(bytes.getLength(index));
       reserveBytes(bytes.getLength(index));
       buffer.put(bytes.getBuffer(), bytes.getOffset(index), bytes.getLength(index));
     } else {
@@ -98,7 +94,7 @@ final class RowCodec {
                 .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))
                 .toList()
             : (List<?>) value;
-    buffer.putInt(elements.size());
+    writeNumber(elements.size());
     List<ColumnVector> children = createChildVectors(type);
     for (int index = 0; index < elements.size(); index++) {
       ColumnVector child = children.get(index % children.size());
@@ -113,9 +109,28 @@ final class RowCodec {
         .toList();
   }
 
+  private void writeNumber(long number) {
+    long bits = (number << 1) ^ (number >> 63);
+    for (; bits >>> 7 != 0; bits >>>= 7) {
+      buffer.put((byte) (bits | 0x80));
+    }
+    buffer.put((byte) bits);
+  }
+
+  private static long readNumber(ByteBuffer row) {
+    long bits = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = row.get();
+      bits |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return (bits >>> 1) ^ -(bits & 1);
+      }
+    }
+  }
+
   private void reserveBytes(int byteCount) {
     if (buffer.remaining() < byteCount) {
-      buffer = wrapRow(new byte[2 * buffer.position() + byteCount]).put(buffer.flip());
+      buffer = ByteBuffer.allocate(2 * buffer.position() + byteCount).put(buffer.flip());
     }
   }
 }

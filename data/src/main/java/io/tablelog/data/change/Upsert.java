@@ -204,7 +204,7 @@ final class Upsert extends LocalStatement implements Source {
   }
 
   private void appendSourceValues(byte[] sourceRow, RowBatch output) {
-    ByteBuffer values = RowCodec.wrapRow(sourceRow);
+    ByteBuffer values = ByteBuffer.wrap(sourceRow);
     for (int index : sourceIndexes) {
       RowCodec.decodeValue(values, output.getColumn(index));
     }
@@ -228,7 +228,7 @@ final class Upsert extends LocalStatement implements Source {
 
     @Override
     public boolean matchesRow(byte[] sourceRow) {
-      ByteBuffer values = RowCodec.wrapRow(sourceRow);
+      ByteBuffer values = ByteBuffer.wrap(sourceRow);
       for (int index = 0; index < sourceKey.size(); index++) {
         ScalarVector sourceValue = sourceKey.get(index);
         sourceValue.clearValues();

@@ -46,6 +46,8 @@ public final class Database implements AutoCloseable {
     this.fileStores = fileStores;
     this.progress = progress;
     this.fileAccessAllowed = fileAccessAllowed;
+    // DuckDB's own default ignores the process's CPU affinity.
+    properties.setProperty("threads", Integer.toString(Runtime.getRuntime().availableProcessors()));
     properties.putAll(settings);
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
@@ -102,8 +104,7 @@ public final class Database implements AutoCloseable {
 
   /** Returns the limit on the threads of one job, without starting DuckDB. */
   public int getThreadCount() {
-    String threads = properties.getProperty("threads");
-    return threads == null ? Runtime.getRuntime().availableProcessors() : Integer.parseInt(threads);
+    return Integer.parseInt(properties.getProperty("threads"));
   }
 
   /** Returns the options of a writer that spills to this database's temporary directory. */

@@ -36,10 +36,8 @@ import org.roaringbitmap.RoaringBitmap;
  * changes only the outputs that it affects.
  */
 final class IncrementalResult {
-  private static final int EXECUTOR_PREFETCH_COUNT = 16;
-
-  /** A round in the driver reads all of its files at once, because other writers may be waiting. */
-  private static final int DRIVER_PREFETCH_COUNT = 128;
+  /** Lets even a small driver read all files of a hold at once. */
+  private static final int MIN_DRIVER_CORE_COUNT = 4;
 
   private final StatementPlan plan;
   private final Execution execution;
@@ -90,7 +88,8 @@ final class IncrementalResult {
   private void runInDriver(List<FileChange> changes) {
     RowRemover remover = new RowRemover(plan, roundCount > 1);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
-    try (MatchTask task = new MatchTask(plan, lookup, changes, DRIVER_PREFETCH_COUNT)) {
+    int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
+    try (MatchTask task = new MatchTask(plan, lookup, changes, coreCount)) {
       MatchTask.Effects effects = task.examineRows();
       var writes =
           CompletableFuture.supplyAsync(
@@ -119,7 +118,7 @@ final class IncrementalResult {
                     sharedPlan.get(),
                     assignment.lookup().get(),
                     assignment.inputs(),
-                    EXECUTOR_PREFETCH_COUNT)) {
+                    /* coreCount= */ 1)) {
               return new MatchTask.Result(
                   task.examineRows(), task.finishWrites(new RowRemover(sharedPlan.get(), false)));
             }

@@ -11,6 +11,7 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
@@ -43,6 +44,7 @@ final class StatementRun {
   private final Snapshot firstSnapshot;
   private final Predicate readPredicate;
   private final BoundPredicate otherReads;
+  private final StatementPlan plan;
   private final Backlog backlog;
   private final FileEdits edits;
   private final IncrementalResult result;
@@ -56,7 +58,7 @@ final class StatementRun {
     firstSnapshot = transaction.getSnapshot();
     readPredicate = Predicates.or(source.keyPredicate(), statement.getSelection().superset());
     otherReads = statement.getOtherReads().bindToSchema(firstSnapshot.getDefinition().getSchema());
-    StatementPlan plan = createPlan(transaction, statement, source);
+    plan = createPlan(transaction, statement, source);
     backlog = new Backlog(plan);
     edits = new FileEdits(transaction);
     result = new IncrementalResult(plan, statement.getExecution(), source, backlog, edits);
@@ -95,7 +97,10 @@ final class StatementRun {
       transaction.recordRead(statement.getOtherReads());
     }
     edits.addOutputs(statement.getAddedFiles());
-    backlog.addFiles(transaction.scanFiles(readPredicate));
+    backlog.addFiles(
+        firstSnapshot
+            .withStatistics(StatisticsSelection.of(plan.getPruningFieldIds()))
+            .scanFiles(readPredicate));
     delays.requestHolds();
     runRound();
     if (batch == null

@@ -1,6 +1,8 @@
 package io.tablelog.planner.engine;
 
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -38,6 +40,14 @@ public final class Prefetcher<I, O> implements AutoCloseable {
     this.maxCount = maxCount;
     this.weigher = weigher;
     this.function = function;
+  }
+
+  /**
+   * Returns how many files each core should have in progress. On a local disk more threads hide no
+   * latency, and they starve the JIT compiler.
+   */
+  public static int getCountPerCore(ObjectStore store) {
+    return new FileStores.StoredFile(store, "data").findLocalPath().isPresent() ? 1 : 16;
   }
 
   /** Waits until {@code operation} has succeeded or failed. */

@@ -2,6 +2,7 @@ package io.tablelog.planner.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Serializable;
@@ -54,6 +55,24 @@ public final class RowBlock implements Serializable {
 
   public byte[] getRow(int ordinal) {
     return Arrays.copyOfRange(bytes, offsets[ordinal] + HEADER_BYTE_COUNT, offsets[ordinal + 1]);
+  }
+
+  /** Returns several rows sooner than {@link #getRow} does, because their cache misses overlap. */
+  public byte[][] getRows(ImmutableIntArray ordinals) {
+    int[] starts = new int[ordinals.length()];
+    int[] lengths = new int[starts.length];
+    for (int index = 0; index < starts.length; index++) {
+      starts[index] = offsets[ordinals.get(index)];
+    }
+    for (int index = 0; index < starts.length; index++) {
+      lengths[index] = (int) INTS.get(bytes, starts[index] + LENGTH_OFFSET);
+    }
+    byte[][] rows = new byte[starts.length][];
+    for (int index = 0; index < starts.length; index++) {
+      int start = starts[index] + HEADER_BYTE_COUNT;
+      rows[index] = Arrays.copyOfRange(bytes, start, start + lengths[index]);
+    }
+    return rows;
   }
 
   int getByteCount() {

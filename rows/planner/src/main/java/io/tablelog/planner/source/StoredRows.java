@@ -23,7 +23,6 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class StoredRows implements SourceRows {
   private static final byte[] NO_ROW = {};
-  private static final int PREFETCH_COUNT = 16;
 
   private final Buckets buckets;
   private final SerializableSupplier<Buckets> sharedBuckets;
@@ -152,7 +151,7 @@ final class StoredRows implements SourceRows {
           new Prefetcher<>(
               storage.engine().getExecutor(),
               inputs,
-              PREFETCH_COUNT,
+              Prefetcher.getCountPerCore(storage.getStore()),
               scanner::getWeight,
               input -> scanner.scanKeys(input, filters::mayContain))) {
         for (int index = 0; index < inputs.size(); index++) {

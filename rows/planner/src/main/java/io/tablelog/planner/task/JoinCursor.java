@@ -15,10 +15,17 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Iterates over rows of a target file, each with the source rows that match it. */
 final class JoinCursor {
+  private static final int BATCH_SIZE = 64;
+
   private final TargetCursor target;
   private final IntIterator positions;
   private final KeyMatches keyMatches;
   private final List<byte[]> sourceRows = new ArrayList<>();
+
+  /** The first source row of each key match, from {@link #batchStart} on. */
+  private byte[][] batchRows = {};
+
+  private int batchStart;
   private int keyMatchIndex;
   private int position;
 
@@ -44,16 +51,7 @@ final class JoinCursor {
       keyMatchIndex++;
     }
     if (keyMatchIndex < keyPositions.length() && keyPositions.get(keyMatchIndex) == position) {
-      SourceIndex index = keyMatches.index();
-      for (int ordinal = keyMatches.ordinals().get(keyMatchIndex);
-          ordinal != SourceIndex.END;
-          ordinal = index.findNext(ordinal)) {
-        byte[] row = index.getRows().getRow(ordinal);
-        if (target.matchesRow(row)) {
-          sourceRows.add(row);
-          matchConsumer.accept(index.getRows().getSourceIndex(ordinal));
-        }
-      }
+      findSourceRows(matchConsumer);
     }
     return true;
   }
@@ -68,5 +66,32 @@ final class JoinCursor {
 
   Action evaluateClauses(RowBatch output) {
     return target.evaluateClauses(sourceRows, output);
+  }
+
+  private void findSourceRows(IntConsumer matchConsumer) {
+    SourceIndex index = keyMatches.index();
+    ImmutableIntArray ordinals = keyMatches.ordinals();
+    if (keyMatchIndex >= batchStart + batchRows.length) {
+      batchStart = keyMatchIndex;
+      batchRows =
+          index
+              .getRows()
+              .getRows(
+                  ordinals.subArray(
+                      batchStart, Math.min(ordinals.length(), batchStart + BATCH_SIZE)));
+    }
+    int firstOrdinal = ordinals.get(keyMatchIndex);
+    for (int ordinal = firstOrdinal;
+        ordinal != SourceIndex.END;
+        ordinal = index.findNext(ordinal)) {
+      byte[] row =
+          ordinal == firstOrdinal
+              ? batchRows[keyMatchIndex - batchStart]
+              : index.getRows().getRow(ordinal);
+      if (target.matchesRow(row)) {
+        sourceRows.add(row);
+        matchConsumer.accept(index.getRows().getSourceIndex(ordinal));
+      }
+    }
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.planner.engine.TargetFile;
 import io.tablelog.planner.source.SourceIndex;
 import io.tablelog.planner.source.SourceLookup;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The ascending positions whose key hashes are in {@code index}, each with its first ordinal. */
@@ -16,18 +15,13 @@ record KeyMatches(ImmutableIntArray positions, ImmutableIntArray ordinals, Sourc
     SourceIndex index = source.fetchRows(candidates.keyHashes());
     ImmutableIntArray.Builder positions = ImmutableIntArray.builder();
     ImmutableIntArray.Builder ordinals = ImmutableIntArray.builder();
-    IntIterator candidatePositions = candidates.positions().getIntIterator();
-    candidates
-        .keyHashes()
-        .forEach(
-            keyHash -> {
-              int position = candidatePositions.next();
-              int ordinal = index.findFirst(keyHash);
-              if (ordinal != SourceIndex.END) {
-                positions.add(position);
-                ordinals.add(ordinal);
-              }
-            });
+    int[] chains = index.findChains(candidates.keyHashes());
+    for (int candidate = 0; candidate < chains.length; candidate++) {
+      if (chains[candidate] != SourceIndex.END) {
+        positions.add(candidates.positions().get(candidate));
+        ordinals.add(chains[candidate]);
+      }
+    }
     return new KeyMatches(positions.build(), ordinals.build(), index);
   }
 

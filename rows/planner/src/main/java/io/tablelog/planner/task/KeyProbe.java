@@ -1,7 +1,9 @@
 package io.tablelog.planner.task;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.parquet.read.TableReader;
+import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.TargetFile;
 import io.tablelog.planner.source.SourceRows;
 import java.util.List;
@@ -11,25 +13,59 @@ import org.roaringbitmap.RoaringBitmap;
 /** Finds the rows of a file whose key hashes may be in the source, from the key columns alone. */
 public record KeyProbe(StatementPlan plan) implements SourceRows.KeyScanner<FileChange> {
   /** Rows, and their key hashes in the same order. */
-  record Candidates(RoaringBitmap positions, ImmutableLongArray keyHashes) {}
+  record Candidates(ImmutableIntArray positions, ImmutableLongArray keyHashes) {}
+
+  /** Tests keys in batches, so that the processor overlaps the filter's cache misses. */
+  private static final class CandidateCollector implements RowEngine.KeyConsumer {
+    private static final int BATCH_SIZE = 512;
+
+    private final LongPredicate filter;
+    private final ImmutableIntArray.Builder positions = ImmutableIntArray.builder();
+    private final ImmutableLongArray.Builder keyHashes = ImmutableLongArray.builder();
+    private final int[] batchPositions = new int[BATCH_SIZE];
+    private final long[] batchHashes = new long[BATCH_SIZE];
+    private final boolean[] accepted = new boolean[BATCH_SIZE];
+    private int count;
+
+    CandidateCollector(LongPredicate filter) {
+      this.filter = filter;
+    }
+
+    @Override
+    public void acceptKey(int position, long keyHash) {
+      batchPositions[count] = position;
+      batchHashes[count] = keyHash;
+      if (++count == BATCH_SIZE) {
+        filterBatch();
+      }
+    }
+
+    Candidates finishCandidates() {
+      filterBatch();
+      return new Candidates(positions.build(), keyHashes.build());
+    }
+
+    private void filterBatch() {
+      for (int index = 0; index < count; index++) {
+        accepted[index] = filter.test(batchHashes[index]);
+      }
+      for (int index = 0; index < count; index++) {
+        if (accepted[index]) {
+          positions.add(batchPositions[index]);
+          keyHashes.add(batchHashes[index]);
+        }
+      }
+      count = 0;
+    }
+  }
 
   Candidates findCandidates(TargetFile file, RoaringBitmap positions, LongPredicate filter) {
-    RoaringBitmap candidates = new RoaringBitmap();
-    ImmutableLongArray.Builder keyHashes = ImmutableLongArray.builder();
+    CandidateCollector collector = new CandidateCollector(filter);
     RoaringBitmap scanned = file.prunePositions(positions, plan.matchable());
     if (!scanned.isEmpty()) {
-      plan.engine()
-          .scanKeys(
-              file,
-              scanned,
-              (position, keyHash) -> {
-                if (filter.test(keyHash)) {
-                  candidates.add(position);
-                  keyHashes.add(keyHash);
-                }
-              });
+      plan.engine().scanKeys(file, scanned, collector);
     }
-    return new Candidates(candidates, keyHashes.build());
+    return collector.finishCandidates();
   }
 
   /** Scans the keys of all rows that a {@link MatchTask} will look up for {@code change}. */

@@ -72,12 +72,12 @@ public final class MatchTask implements AutoCloseable {
 
   private record OpenRows(JoinCursor cursor, RowIdCursor rowIds) {}
 
-  /** Creates a task that reads up to {@code prefetchCount} files at once. */
+  /** Creates a task that reads ahead on up to {@code coreCount} cores. */
   public MatchTask(
-      StatementPlan plan, SourceLookup source, List<FileChange> changes, int prefetchCount) {
+      StatementPlan plan, SourceLookup source, List<FileChange> changes, int coreCount) {
     this.plan = plan;
     this.source = source;
-    this.prefetchCount = prefetchCount;
+    this.prefetchCount = coreCount * Prefetcher.getCountPerCore(plan.engine().getTableStore());
     this.reader = plan.createReader();
     this.files = ExaminedFile.readVectors(reader, changes);
     this.output = new RowOutput(plan, true);

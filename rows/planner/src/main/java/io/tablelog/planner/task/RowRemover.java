@@ -22,8 +22,6 @@ public final class RowRemover implements Serializable {
   /** From this share of deleted rows, a scan would read more dead bytes than a copy writes. */
   private static final double MIN_REWRITTEN_SHARE = 0.5;
 
-  private static final int MAX_CONCURRENT_COPY_COUNT = 16;
-
   private final StatementPlan plan;
   private final boolean prefersVectors;
 
@@ -56,7 +54,7 @@ public final class RowRemover implements Serializable {
         new Prefetcher<>(
             plan.engine().getExecutor(),
             copied,
-            MAX_CONCURRENT_COPY_COUNT,
+            Prefetcher.getCountPerCore(plan.engine().getTableStore()),
             this::getWeight,
             this::copyRemainingRows)) {
       copied.forEach(

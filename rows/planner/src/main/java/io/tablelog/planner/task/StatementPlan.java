@@ -9,6 +9,9 @@ import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.planner.engine.RowEngine;
 import java.io.Serializable;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What every task of one statement knows.
@@ -38,6 +41,13 @@ public record StatementPlan(
   /** Returns whether a row of {@code file} can affect the statement's result. */
   public boolean mayDependOn(DataFile file) {
     return matchable.mayMatch(file) || selectable.mayMatch(file);
+  }
+
+  /** Returns the fields whose statistics the plan's predicates use. */
+  public Set<Integer> getPruningFieldIds() {
+    return Stream.of(matchable, selectable, certainlySelected)
+        .flatMap(predicate -> predicate.getFieldIds().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether the statistics of {@code file} show that it can be removed unread. */
