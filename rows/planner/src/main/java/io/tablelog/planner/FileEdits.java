@@ -65,6 +65,12 @@ final class FileEdits {
     transaction.addFiles(files);
   }
 
+  /** Leaves the transaction as it was before the statement. */
+  void cancelEdits() {
+    transaction.cancelRemovals(removedFiles.values());
+    addedFiles.values().forEach(transaction::cancelAdditions);
+  }
+
   boolean isEmpty() {
     return removedFiles.isEmpty() && addedFiles.values().stream().allMatch(List::isEmpty);
   }

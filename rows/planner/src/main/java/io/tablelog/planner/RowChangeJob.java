@@ -1,11 +1,9 @@
 package io.tablelog.planner;
 
-import com.google.common.base.Stopwatch;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.expression.Predicate;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.TableJob;
@@ -20,17 +18,15 @@ import org.jspecify.annotations.Nullable;
  * statement on version V - 1.
  */
 public final class RowChangeJob extends TableJob {
-  /** Bounds the total delay that a statement which reads its own target imposes on appends. */
-  private static final int MAX_RERUN_COUNT = 3;
-
   private final RedoPolicy policy;
   private final Function<Transaction, Statement> statementFactory;
 
   /**
    * Creates a job that does nothing until it is committed.
    *
-   * @param statementFactory prepares the statement for a new transaction, once for each attempt,
-   *     and never if the batch is committed already. It may add schema changes to the transaction.
+   * @param statementFactory prepares the statement for the transaction's read version, once for
+   *     each run, and never if the batch is committed already. It may add schema changes to the
+   *     transaction.
    */
   public RowChangeJob(
       Table table,
@@ -65,27 +61,15 @@ public final class RowChangeJob extends TableJob {
 
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
-    Predicate reservedRows = null;
-    for (int runCount = 1; ; runCount++) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      try (Transaction transaction = table.beginTransaction()) {
-        transaction.setOperation(operation);
-        if (reservedRows != null) {
-          transaction.reserveRows(reservedRows, policy.reservation());
-          var unused = transaction.advanceReadVersion();
-        }
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.setOperation(operation);
+      Reruns reruns = new Reruns(transaction, policy);
+      while (true) {
         try (Statement statement = statementFactory.apply(transaction)) {
           return runStatement(transaction, statement, policy, batch);
+        } catch (StaleSourceException e) {
+          reruns.prepareRerun(e);
         }
-      } catch (StaleSourceException e) {
-        if (runCount > MAX_RERUN_COUNT || runCount >= policy.maxRoundCount()) {
-          throw e.toConflict(
-              "That happened in each of %s runs. The last took %s ms, and the statement may delay other writers for %s ms. Set a longer reservation, or store that query's result in another table first."
-                  .formatted(
-                      runCount, stopwatch.elapsed().toMillis(), policy.reservation().toMillis()));
-        }
-        reservedRows =
-            stopwatch.elapsed().compareTo(policy.reservation()) < 0 ? e.readPredicate : null;
       }
     }
   }

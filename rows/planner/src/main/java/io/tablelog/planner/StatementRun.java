@@ -168,6 +168,7 @@ final class StatementRun {
       if ((commit.entry().kind() != HistoryEntry.Kind.COMPACTION || statement.dependsOnFileLayout())
           && Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
               .anyMatch(otherReads::mayMatch)) {
+        edits.cancelEdits();
         throw new StaleSourceException(
             Predicates.or(readPredicate, statement.getOtherReads()), commit.entry().version());
       }

@@ -32,6 +32,7 @@ final class WriterDelays {
   private final Transaction transaction;
   private final Predicate predicate;
   private final Duration maxHold;
+  private final int initialLostHoldCount;
   private final Stopwatch clock = Stopwatch.createStarted();
   private Duration reservationEnd = Duration.ZERO;
   private Duration lastRoundDuration = Duration.ZERO;
@@ -46,6 +47,7 @@ final class WriterDelays {
     this.transaction = transaction;
     this.predicate = predicate;
     this.maxHold = policy.reservation();
+    this.initialLostHoldCount = transaction.getLostHoldCount();
   }
 
   void requestHolds() {
@@ -107,7 +109,7 @@ final class WriterDelays {
   /** Throws {@code conflict}, with the reason, if no allowed hold is long enough for a round. */
   void checkCanFinish(CommitConflictException conflict) {
     if (overlongRoundCount >= MAX_OVERLONG_ROUND_COUNT
-        || transaction.getLostHoldCount() >= MAX_LOST_HOLD_COUNT) {
+        || transaction.getLostHoldCount() - initialLostHoldCount >= MAX_LOST_HOLD_COUNT) {
       throw new CommitConflictException(
           "The statement cannot catch up with other writers: its last round took %s ms, and it may delay them for %s ms. Set a longer reservation, give it more cores, or narrow its condition to fewer partitions. %s"
               .formatted(lastRoundDuration.toMillis(), maxHold.toMillis(), conflict.getMessage()),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
@@ -16,7 +17,9 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -151,6 +154,35 @@ class RowChangeJobTest {
     assertThatThrownBy(job::commitWithoutBatchId)
         .isInstanceOf(CommitConflictException.class)
         .hasMessageContaining("another table");
+  }
+
+  @Test
+  void keepsItsReservationWhileOlderHoldersChangeItsSource() {
+    Deque<Transaction> holders = new ArrayDeque<>();
+    for (int index = 0; index < 6; index++) {
+      holders.add(table.getTable().beginTransaction());
+      holders.getLast().reserveRows(Predicates.alwaysTrue(), Duration.ofMinutes(2));
+    }
+    Merge merge = Merge.createUpsert(createRows(0, 3));
+    IntConsumer commitHolder =
+        round -> {
+          if (!holders.isEmpty()) {
+            table.commitRows(holders.remove(), createRows(0, 1));
+          }
+        };
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            RedoPolicy.DEFAULT.withReservation(Duration.ofMinutes(2)),
+            transaction ->
+                new MergeStatement(
+                    table.createEngine(merge, -1, 1000, true),
+                    EXECUTION,
+                    Predicates.alwaysTrue(),
+                    commitHolder));
+    table.checkSerialResult(merge, job.commitWithoutBatchId().version());
+    assertThat(holders).isEmpty();
   }
 
   @Test

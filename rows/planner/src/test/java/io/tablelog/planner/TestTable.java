@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
-import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableWrite;
@@ -90,11 +89,15 @@ final class TestTable implements AutoCloseable {
   }
 
   void appendRows(List<Row> rows) {
-    try (Append append = table.beginAppend();
-        TableWriter writer = createWriter(append, false)) {
+    commitRows(table.beginAppend(), rows);
+  }
+
+  void commitRows(TableWrite write, List<Row> rows) {
+    try (write;
+        TableWriter writer = createWriter(write, false)) {
       rows.forEach(row -> writer.writeRow(row.toArray()));
-      append.addFiles(writer.finishFiles());
-      append.commitWithoutBatchId();
+      write.addFiles(writer.finishFiles());
+      write.commitWithoutBatchId();
     }
   }
 
