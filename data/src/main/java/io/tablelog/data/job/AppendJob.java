@@ -71,7 +71,9 @@ public final class AppendJob extends TableJob {
       }
       writer.flushPendingRows();
       WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());
-      return writer.finishFiles();
+      List<DataFile> files = writer.finishFiles();
+      database.getProgress().reportProgress("Uploading files", files.size(), files.size());
+      return files;
     }
   }
 
