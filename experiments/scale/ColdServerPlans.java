@@ -2,6 +2,7 @@ import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.Value;
@@ -50,7 +51,7 @@ public final class ColdServerPlans {
     long startNanos = System.nanoTime();
     BoundPredicate predicate = new BoundPredicate.In(fieldId, List.of(value), false, fieldId == KEY_FIELD_ID);
     return index
-        .scanFiles(predicate, ByteString.EMPTY, 2 << 20)
+        .scanFiles(predicate, StatisticsSelection.NONE, ByteString.EMPTY, 2 << 20)
         .thenApply(page -> (System.nanoTime() - startNanos) / 1_000_000);
   }
 }
