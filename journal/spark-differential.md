@@ -58,7 +58,7 @@ Fourteen machines of 8 cores ran two JVMs each, at about 200 programs a minute. 
 | Delta cannot overwrite a static boolean partition | 10 | 0 | 1601 | Not generated |
 | Spark cannot translate an overwrite's condition | 13 | 0 | 1607 | Fixed: a rule hides the condition from Spark |
 | `AND` or `OR` with a null in that condition fails an assertion in Spark | 6 | 6 | 1632, 3476 | Fixed. That rule was not enough: the scan that copies the surviving rows pushed the condition down too |
-| `DELETE FROM t` on a cached table is an internal error | 1 | 1 | 1990, 3222 | Spark puts its cache in place of the target. Run 3 did not reach these seeds |
+| `DELETE FROM t` on a cached table is an internal error | 1 | 1 | 1990, 3222 | Spark put its cache in place of the target. Fixed when row changes moved to our own planner |
 | A cached table loses rows with NaN | 1 | 3 | 2376, 3037 | Spark's fault |
 | A cached table still shows deleted rows | 0 | 1 | 4156 | Spark's fault, provoked by the test |
 

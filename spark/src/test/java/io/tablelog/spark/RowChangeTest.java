@@ -99,6 +99,12 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
+  void deletesAllRowsOfACachedTable() {
+    runSql("CACHE TABLE t", "DELETE FROM t");
+    assertThat(queryRows("TABLE t")).isEmpty();
+  }
+
+  @Test
   void explainsWithoutRunningOrAltering() {
     String source = "SELECT id, 'new' v, 1 added FROM (" + CHANGING_KEYS + ")";
     assertThat(queryRows("EXPLAIN " + UPSERT.formatted("", source)).get(0))
