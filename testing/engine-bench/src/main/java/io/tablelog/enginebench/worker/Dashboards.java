@@ -41,24 +41,39 @@ public record Dashboards(Deployment deployment, Settings settings) implements As
   private void sendPlans(RESTCatalog catalog, AtomicLong nextNumber, Recorder recorder) {
     long planCount = settings.plansPerSecond() * settings.duration().toSeconds();
     for (long number; (number = nextNumber.getAndIncrement()) < planCount; ) {
-      boolean readsRows = number % PLANS_PER_QUERY == 0;
-      String group = readsRows ? "dashboard_query" : "dashboard_plan";
+      if (number == 0) {
+        declarePlans(planCount, recorder);
+      }
+      String group = getGroup(number);
       Duration dueOffset = Duration.ofSeconds(number).dividedBy(settings.plansPerSecond());
-      recorder.recordSample(new Sample(group, group, number, Double.POSITIVE_INFINITY, null));
       if (!recorder.isOverdue(dueOffset)) {
-        recorder.timeCall(group, group, number, dueOffset, due -> runPlan(catalog, due, readsRows));
+        recorder.timeCall(group, group, number, dueOffset, due -> runPlan(catalog, due));
       }
     }
   }
 
-  private void runPlan(RESTCatalog catalog, long number, boolean readsRows) throws IOException {
+  private static void declarePlans(long planCount, Recorder recorder) {
+    for (long number = 0; number < planCount; number++) {
+      recorder.declareCall(getGroup(number), getGroup(number), number);
+    }
+  }
+
+  private static boolean readsRows(long number) {
+    return number % PLANS_PER_QUERY == 0;
+  }
+
+  private static String getGroup(long number) {
+    return readsRows(number) ? "dashboard_query" : "dashboard_plan";
+  }
+
+  private void runPlan(RESTCatalog catalog, long number) throws IOException {
     int writerIndex = (int) (number % settings.writerCount());
     RowRange rows = new Job(settings, Job.Kind.JAVA_WRITER, writerIndex).getBatchRows(0);
     Expression isDay = Expressions.equal("day", rows.getDay(0));
     Table table = catalog.loadTable(TableIdentifier.of("default", Deployment.TABLE));
     long snapshotId = table.currentSnapshot().snapshotId();
     try (CloseableIterable<?> results =
-        readsRows
+        readsRows(number)
             ? IcebergGenerics.read(table)
                 .useSnapshot(snapshotId)
                 .select("user_id", "day", "revision")

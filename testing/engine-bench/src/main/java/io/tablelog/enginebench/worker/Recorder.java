@@ -52,7 +52,7 @@ public final class Recorder {
   /** Records all batches of {@code job} as unfinished. */
   public void declareBatches(Job job) {
     for (long batchNumber = 0; batchNumber < job.getBatchCount(); batchNumber++) {
-      recordBatch(job, batchNumber, Double.POSITIVE_INFINITY, null);
+      declareCall(job.kind().getLabel(), job.getName(), batchNumber);
     }
   }
 
@@ -73,7 +73,14 @@ public final class Recorder {
     recordSample(new Sample(job.kind().getLabel(), job.getName(), batchNumber, latencyMs, error));
   }
 
-  void recordSample(Sample sample) {
+  /** Records a call as unfinished, unless it has an outcome. */
+  void declareCall(String group, String jobName, long batchNumber) {
+    samples.putIfAbsent(
+        new CallId(jobName, batchNumber),
+        new Sample(group, jobName, batchNumber, Double.POSITIVE_INFINITY, null));
+  }
+
+  private void recordSample(Sample sample) {
     samples.put(new CallId(sample.jobName(), sample.batchNumber()), sample);
   }
 
