@@ -12,21 +12,21 @@ trap 'rm -rf "$work_directory"' EXIT
 find_failing_seed() {
   # shellcheck disable=SC2086 # JAVA_OPTIONS holds several words.
   { java -XX:+UseParallelGC -Xmx4g ${JAVA_OPTIONS:-} -Dsimulation.stopAtFailure=true \
-    -cp "$1:$class_path" io.tablelog.verification.SimulationRunner "$2" "$3" || true; } \
+    -cp "$1:$class_path" "${SEED_RUNNER:-io.tablelog.verification.SimulationRunner}" "$2" "$3" || true; } \
     > "$work_directory/output" 2> /dev/null
   grep -m 1 '^seed ' "$work_directory/output"
 }
 
 names=("$@")
 if ((${#names[@]} == 0)); then
-  for patch_file in verification/mutations/*.patch; do
+  for patch_file in "$module"/mutations/*.patch; do
     names+=("$(basename "$patch_file" .patch)")
   done
 fi
 
 missed_count=0
 for name in "${names[@]}"; do
-  patch_file="$PWD/verification/mutations/$name.patch"
+  patch_file="$PWD/$module/mutations/$name.patch"
   copy="$work_directory/$name"
   mkdir -p "$copy/classes"
   sed -n 's|^--- a/||p' "$patch_file" | tar -cf - -T - | tar -xf - -C "$copy"

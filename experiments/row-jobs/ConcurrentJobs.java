@@ -53,9 +53,8 @@ public final class ConcurrentJobs {
       int count = Integer.parseInt(arguments[1]);
       switch (arguments[0]) {
         case "merge" -> {
-          for (int run = 0; run < 3; run++) {
-            measureMerge(count, RedoPolicy.DEFAULT.withMaxRoundCount(15));
-            measureMerge(count, RedoPolicy.DEFAULT.withReservation(Duration.ofSeconds(20)));
+          for (int run = 0; run < 6; run++) {
+            measureMerge(count, RedoPolicy.DEFAULT);
           }
         }
         case "compact" -> measureCompaction(count);
