@@ -30,15 +30,16 @@ public final class RowChangeTimings {
   /** A merge of the rows that satisfy {@code condition}, with 10% new ids, or their deletion. */
   private record RowChange(String name, boolean merges, String condition) {}
 
-  private static final List<RowChange> CHANGES =
-      List.of(
+  private static List<RowChange> listChanges(long rowCount) {
+    return List.of(
           new RowChange("delete one user", false, "user_id = 4242"),
           new RowChange("delete 1%", false, "user_id % 100 = 7"),
-          new RowChange("upsert 1,000 in one partition", true, "id % 20000 = 3"),
-          new RowChange("upsert 1,000 scattered", true, "id % 20001 = 3"),
+          new RowChange("upsert 1,000 in one partition", true, "id % " + rowCount / 1000 + " = 3"),
+          new RowChange("upsert 1,000 scattered", true, "id % " + (rowCount / 1000 + 1) + " = 3"),
           new RowChange("merge 1%", true, "id % 101 = 3"),
           new RowChange("merge 10%", true, "hash(id) % 10 = 3"),
           new RowChange("merge 40%", true, "hash(id) % 5 < 2"));
+  }
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createDirectories(Path.of(arguments[0]));
@@ -67,7 +68,7 @@ public final class RowChangeTimings {
         duckdb.execute("SELECT max(hash(%s)) FROM '%s/t/data/**/*.parquet'".formatted(columns, warehouse));
         System.out.printf("scan %s\tduckdb\t%s ms%n", columns, (System.nanoTime() - startNanos) / 1_000_000);
       }
-      for (RowChange change : CHANGES.stream().filter(candidate -> candidate.name().matches(arguments[5])).toList()) {
+      for (RowChange change : listChanges(rowCount).stream().filter(candidate -> candidate.name().matches(arguments[5])).toList()) {
         duckdb.execute("COPY (%s WHERE %s) TO '%s'".formatted(selectRows(rowCount * 11 / 10, 2), change.condition(), input));
         ResultSet counts = duckdb.executeQuery("SELECT count(*) FILTER (id < %1$s), count(*) FILTER (id >= %1$s) FROM '%2$s'".formatted(rowCount, input));
         counts.next();

@@ -28,8 +28,9 @@ final class Backlog {
           .thenComparing(Comparator.naturalOrder());
 
   private final StatementPlan plan;
+  private final FileEdits edits;
 
-  /** By path, the files with actions, as they were examined. */
+  /** By path, the files with actions as they were examined, and with none those removed unread. */
   private final Map<String, AffectedFile> affectedFiles = new HashMap<>();
 
   private final Map<String, FileChange> changes = new HashMap<>();
@@ -37,7 +38,8 @@ final class Backlog {
 
   private record AffectedFile(DataFile file, FileActions actions) {}
 
-  Backlog(StatementPlan plan) {
+  Backlog(StatementPlan plan, FileEdits edits) {
+    this.edits = edits;
     this.plan = plan;
   }
 
@@ -105,7 +107,16 @@ final class Backlog {
     affectedFiles.put(file.getPhysicalPath(), new AffectedFile(file, actions));
   }
 
+  /**
+   * A file whose statistics show that all of its rows are deleted is removed at once, and needs no
+   * task.
+   */
   private void addFile(DataFile file, long moveVersion) {
+    if (plan.deletesAllRows(file) && !changes.containsKey(file.getPhysicalPath())) {
+      edits.replaceFile(file, List.of());
+      setActions(file, FileActions.NONE);
+      return;
+    }
     changes.merge(
         file.getPhysicalPath(),
         new FileChange(null, file, FileActions.NONE, moveVersion),
@@ -116,6 +127,10 @@ final class Backlog {
   /** Returns the removal, or null if the file's rows are known not to affect the result. */
   private @Nullable FileChange removeFile(String path, Set<String> addedPaths, long version) {
     AffectedFile affected = affectedFiles.remove(path);
+    if (affected != null && affected.actions().isEmpty()) {
+      edits.cancelReplacement(path);
+      return new FileChange(null, affected.file(), FileActions.NONE, 0);
+    }
     FileChange earlier =
         affected == null
             ? changes.remove(path)

@@ -59,8 +59,8 @@ final class StatementRun {
     readPredicate = Predicates.or(source.keyPredicate(), statement.getSelection().superset());
     otherReads = statement.getOtherReads().bindToSchema(firstSnapshot.getDefinition().getSchema());
     plan = createPlan(transaction, statement, source);
-    backlog = new Backlog(plan);
     edits = new FileEdits(transaction);
+    backlog = new Backlog(plan, edits);
     result = new IncrementalResult(plan, statement.getExecution(), source, backlog, edits);
     delays = new WriterDelays(transaction, readPredicate, policy);
   }

@@ -107,6 +107,34 @@ class RowChangeJobTest {
   }
 
   @Test
+  void deletesWholeFilesWithoutTasksOrReads() {
+    Runnable appendUnreadableFile =
+        () -> {
+          table.appendRows(createRows(0, 10));
+          table
+              .getTable()
+              .getObjectStore()
+              .deleteObjects(scanFiles().stream().map(DataFile::getPhysicalPath).toList())
+              .join();
+        };
+    appendUnreadableFile.run();
+    Merge deleteAll =
+        new Merge(
+            List.of(),
+            1,
+            false,
+            1,
+            List.of(),
+            List.of(),
+            List.of(new Merge.Clause(0, 1, Merge.Effect.DELETE)));
+    JobResult result =
+        createJob(deleteAll, NO_DELAYS, round -> appendUnreadableFile.run()).commitWithoutBatchId();
+    assertThat(result.roundCount()).isEqualTo(1);
+    assertThat(result.removed().fileCount()).isEqualTo(2);
+    assertThat(scanFiles()).isEmpty();
+  }
+
+  @Test
   void preparesNothingForACommittedBatch() {
     BatchId batch = BatchId.of("merges", 1);
     long version =

@@ -18,6 +18,7 @@ public final class SeedRunner {
         throw e;
       }
     }
-    System.out.printf("Checked %s statements with %s rounds%n", roundCounts.getCount(), roundCounts.getSum());
+    System.out.printf(
+        "Checked %s statements with %s rounds%n", roundCounts.getCount(), roundCounts.getSum());
   }
 }

@@ -1,12 +1,13 @@
 package io.tablelog.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tablelog.jobs.JobResult;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link SeedRunner} runs any other seeds. */
 class SerialEquivalenceTest {

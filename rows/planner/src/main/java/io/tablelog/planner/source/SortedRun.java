@@ -6,11 +6,12 @@ import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A temporary object in the table's store that holds records by ascending sort key, and the index
@@ -89,13 +90,15 @@ final class SortedRun implements Serializable {
 
   /** Splits all sort keys into ranges, each with about {@code byteCount} of {@code runs}. */
   static List<SortKeyRange> splitKeys(List<SortedRun> runs, long byteCount) {
-    int[] keys = runs.stream().flatMapToInt(run -> Arrays.stream(run.lastKeys)).sorted().toArray();
-    int step = (int) Math.max(1, byteCount / PAGE_BYTE_COUNT);
+    long[] pages = runs.stream().flatMapToLong(SortedRun::describePages).sorted().toArray();
     List<SortKeyRange> ranges = new ArrayList<>();
     long firstKey = Integer.MIN_VALUE;
-    for (int start = 0; start < keys.length; start += step) {
-      int lastKey = keys[Math.min(start + step, keys.length) - 1];
-      if (lastKey >= firstKey) {
+    long rangeByteCount = 0;
+    for (int index = 0; index < pages.length; index++) {
+      int lastKey = (int) (pages[index] >> 32);
+      rangeByteCount += (int) pages[index];
+      if (lastKey >= firstKey && (rangeByteCount >= byteCount || index == pages.length - 1)) {
+        rangeByteCount = 0;
         ranges.add(new SortKeyRange((int) firstKey, lastKey));
         firstKey = lastKey + 1L;
       }
@@ -116,6 +119,12 @@ final class SortedRun implements Serializable {
         this,
         countLesser(lastKeys, range.firstKey()),
         countLesser(firstKeys, range.lastKey() + 1L));
+  }
+
+  /** Returns each page's last key, in the high half, with its size. */
+  private LongStream describePages() {
+    return IntStream.range(0, lastKeys.length)
+        .mapToLong(page -> ((long) lastKeys[page] << 32) | (offsets[page + 1] - offsets[page]));
   }
 
   private static int countLesser(int[] sortedKeys, long key) {

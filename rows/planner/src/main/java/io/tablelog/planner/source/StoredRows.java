@@ -2,7 +2,6 @@ package io.tablelog.planner.source;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Prefetcher;
 import io.tablelog.planner.engine.SerializableSupplier;
@@ -31,10 +30,6 @@ final class StoredRows implements SourceRows {
   private final Execution execution;
   private @Nullable DriverCopy driverCopy;
 
-  /** One bucket's rows, by the number of the input that requested them, and each input's bytes. */
-  private record Response(List<SortedRun> runs, ImmutableIntArray byteCounts)
-      implements Serializable {}
-
   StoredRows(
       Buckets buckets, RunStorage storage, InsertPartitioner partitioner, Execution execution) {
     this.partitioner = partitioner;
@@ -58,28 +53,21 @@ final class StoredRows implements SourceRows {
       groupEnds.set(inputs.size());
     }
     var requests = broadcastRuns(execution.runTasks("Reading keys", scans));
-    int inputCount = inputs.size();
-    List<Response> responses =
-        runOnBuckets(
-            "Joining keys",
-            number -> () -> shuffle.answerRequests(number, requests.get(), inputCount));
-    var responseRuns = broadcastRuns(responses.stream().map(Response::runs).toList());
+    var responses =
+        broadcastRuns(
+            runOnBuckets(
+                "Joining keys", number -> () -> shuffle.answerRequests(number, requests.get())));
+    SortedRun.splitKeys(responses.get(), 2 * Buckets.getTaskByteCount(execution))
+        .forEach(range -> groupEnds.set(range.lastKey() + 1));
 
     List<Assignment<T>> assignments = new ArrayList<>();
-    long byteCount = 0;
-    for (int start = 0, end = 1; start < inputCount; end++) {
-      for (Response response : responses) {
-        byteCount += response.byteCounts().get(end - 1);
-      }
-      if (groupEnds.get(end) || byteCount >= Buckets.getTaskByteCount(execution)) {
-        SortKeyRange numbers = new SortKeyRange(start, end - 1);
-        assignments.add(
-            new Assignment<>(
-                List.copyOf(inputs.subList(start, end)),
-                () -> shuffle.readResponses(responseRuns.get(), numbers)));
-        start = end;
-        byteCount = 0;
-      }
+    for (int start = 0, end; start < inputs.size(); start = end) {
+      end = groupEnds.nextSetBit(start + 1);
+      SortKeyRange numbers = new SortKeyRange(start, end - 1);
+      assignments.add(
+          new Assignment<>(
+              List.copyOf(inputs.subList(start, end)),
+              () -> shuffle.readResponses(responses.get(), numbers)));
     }
     return assignments;
   }
@@ -168,12 +156,13 @@ final class StoredRows implements SourceRows {
       return writer.finishRuns();
     }
 
-    Response answerRequests(int bucketNumber, List<SortedRun> requestRuns, int inputCount) {
+    /** Stores a bucket's rows by the number of each input that requested them. */
+    ImmutableList<SortedRun> answerRequests(int bucketNumber, List<SortedRun> requestRuns) {
       Buckets.Bucket bucket = sharedBuckets.get().buckets().get(bucketNumber);
       SourceIndex index = new SourceIndex(bucket.readRows(storage.getStore()));
       RowBlock rows = index.getRows();
       RunWriter writer = new RunWriter(storage);
-      int[] byteCounts = new int[inputCount];
+
       int[] lastRecipients = new int[rows.getRowCount()];
       Arrays.fill(lastRecipients, -1);
       SortedRun.fetchPages(
@@ -189,11 +178,10 @@ final class StoredRows implements SourceRows {
                   ordinal = index.findNext(ordinal)) {
                 lastRecipients[ordinal] = number;
                 writer.prepareBlock().copyRow(rows, ordinal, number, rows.getSourceIndex(ordinal));
-                byteCounts[number] += rows.getOffset(ordinal + 1) - rows.getOffset(ordinal);
               }
             }
           });
-      return new Response(writer.finishRuns(), ImmutableIntArray.copyOf(byteCounts));
+      return writer.finishRuns();
     }
 
     SourceIndex readResponses(List<SortedRun> runs, SortKeyRange inputNumbers) {

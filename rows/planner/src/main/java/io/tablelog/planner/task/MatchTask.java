@@ -93,7 +93,7 @@ public final class MatchTask implements AutoCloseable {
     List<DataFile> selectableFiles =
         grownFiles.stream()
             .map(file -> file.change.getFile())
-            .filter(file -> plan.selectable().mayMatch(file) && !plan.deletesAllRows(file))
+            .filter(plan.selectable()::mayMatch)
             .toList();
     if (!selectableFiles.isEmpty()) {
       plan.engine().prepareSelection(selectableFiles);
@@ -133,9 +133,7 @@ public final class MatchTask implements AutoCloseable {
 
   private PreparedRows prepareRows(ExaminedFile file, MovedRows movedRows) {
     DataFile dataFile = file.change.getFile();
-    if (plan.deletesAllRows(dataFile)) {
-      return new PreparedRows(file.appeared, file.appeared, MovedRows.Arrivals.createEmpty(), null);
-    }
+
     TargetFile target = TargetFile.openFile(reader, dataFile);
     KeyMatches keyMatches = KeyMatches.findMatches(plan, source, target, file.appeared);
     RoaringBitmap selected =

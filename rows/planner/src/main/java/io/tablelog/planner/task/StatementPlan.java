@@ -51,7 +51,7 @@ public record StatementPlan(
   }
 
   /** Returns whether the statistics of {@code file} show that it can be removed unread. */
-  boolean deletesAllRows(DataFile file) {
+  public boolean deletesAllRows(DataFile file) {
     return deletesSelectedRows && certainlySelected.mustMatch(file) && !matchable.mayMatch(file);
   }
 
