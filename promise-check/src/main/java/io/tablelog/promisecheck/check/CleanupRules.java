@@ -33,8 +33,11 @@ record CleanupRules(
     Map<String, Long> lastVersionByPath = new HashMap<>();
     for (LogEntry entry : summary.log()) {
       listPaths(entry.removed()).forEach(path -> lastVersionByPath.put(path, entry.version() - 1));
-      listPaths(entry.added()).forEach(path -> lastVersionByPath.put(path, model.getHeadVersion()));
     }
+    // Files share Puffin objects, so a removal does not show that a path has left the table.
+    long head = model.getHeadVersion();
+    listPaths(model.getVersion(head).files().getElements(Request.ALL_PARTITIONS))
+        .forEach(path -> lastVersionByPath.put(path, head));
     Set<String> dataKeys = new HashSet<>(summary.dataKeys());
     lastVersionByPath.forEach(
         (path, version) -> {

@@ -89,6 +89,24 @@ class HistoryCheckerTest {
                 history.deletionNanos.put(FILE_C.path(), toNanos(80));
               }),
           new Anomaly(
+              "a shared Puffin object that is deleted with one of its files",
+              Rule.RETAINED_FILE,
+              history -> {
+                FileRef sibling = new FileRef(1, FILE_B.path(), MASKED_FILE.vectorPath(), 1);
+                history.addCommit(
+                    70,
+                    new Merge(NEW_BATCH, List.of()),
+                    List.of(MASKED_FILE, sibling),
+                    List.of(FILE_C, FILE_B));
+                history.addCommit(
+                    71,
+                    new Merge(new Batch("job", 10, ""), List.of()),
+                    List.of(),
+                    List.of(sibling));
+                history.dataKeys.remove(FILE_B.path());
+                sibling.listPaths().forEach(path -> history.deletionNanos.put(path, toNanos(80)));
+              }),
+          new Anomaly(
               "a deleted log object",
               Rule.VALID_LOG,
               history -> history.deletionNanos.put("log/1", toNanos(70))),
