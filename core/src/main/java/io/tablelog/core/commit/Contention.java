@@ -26,6 +26,9 @@ final class Contention {
   /** The same for a server that the client reports as slow. */
   private static final long SLOW_SERVER_PERIOD_MS = 400;
 
+  /** The same for a silent server. It is below the time that a client needs to notice a pause. */
+  private static final long SILENT_SERVER_PERIOD_MS = 150;
+
   private static final int ATTEMPT_TIME_SMOOTHING = 8;
 
   private final String serverAddress;
@@ -101,14 +104,19 @@ final class Contention {
   /** Returns whether {@code request} should go to the server that wrote the last object. */
   boolean shouldRedirect(CommitRequest request, LogPosition position) {
     String winner = position.writerAddress();
-    return request.getAcceptsRedirect()
-        && !winner.isEmpty()
-        && !winner.equals(serverAddress)
-        && !request.getUnreachableServersList().contains(winner)
-        && (consecutiveLossCount > 0
-            || Math.abs(scheduler.getWallTime().toEpochMilli() - position.timestampMs())
-                < (request.getSlowServersList().contains(winner)
-                    ? SLOW_SERVER_PERIOD_MS
-                    : ACTIVE_SERVER_PERIOD_MS));
+    boolean isSilent = request.getSilentServersList().contains(winner);
+    if (!request.getAcceptsRedirect()
+        || winner.isEmpty()
+        || winner.equals(serverAddress)
+        || (!isSilent && request.getUnreachableServersList().contains(winner))) {
+      return false;
+    }
+    long activePeriodMs =
+        request.getSlowServersList().contains(winner)
+            ? SLOW_SERVER_PERIOD_MS
+            : ACTIVE_SERVER_PERIOD_MS;
+    long ageMs = Math.abs(scheduler.getWallTime().toEpochMilli() - position.timestampMs());
+    return consecutiveLossCount > 0
+        || ageMs < (isSilent ? SILENT_SERVER_PERIOD_MS : activePeriodMs);
   }
 }

@@ -45,6 +45,9 @@ final class RoutingPass<R> {
   /** Servers restart in less time than their clients' plans would need to load the index. */
   static final Duration PLAN_FALLBACK_DELAY = Duration.ofSeconds(10);
 
+  /** How often to ask again whether a silent committer is still writing the log. */
+  private static final Duration REDIRECT_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final CallSettings settings;
   private final Scheduler scheduler;
   private final Route route;
@@ -60,6 +63,7 @@ final class RoutingPass<R> {
   private @Nullable Attempt directAttempt;
   private Scheduler.@Nullable Cancellable stallTimer;
   private int redirectCount;
+  private boolean awaitsSilentCommitter;
   private boolean finished;
 
   RoutingPass(CallSettings settings, Route route, TableRequest<R> request, long deadlineNanos) {
@@ -107,7 +111,7 @@ final class RoutingPass<R> {
       return;
     }
     cancelDirectAttempt();
-    if (countLiveAttempts() > 0) {
+    if (countLiveAttempts() > 0 || awaitsSilentCommitter) {
       return;
     }
     ServerMonitor next = chooseUntriedServer();
@@ -238,6 +242,9 @@ final class RoutingPass<R> {
       if (other.equals(receiver)) {
         continue;
       }
+      if (other.mayBeBusy()) {
+        options.addSilentServers(other.getAddress());
+      }
       ServiceException failure = failures.get(other);
       if (!other.isReachable() || (failure != null && failure.getCode() != Code.OVERLOADED)) {
         options.addUnreachableServers(other.getAddress());
@@ -292,13 +299,22 @@ final class RoutingPass<R> {
         });
   }
 
-  /** If {@code address} is no reachable member, {@code source} must commit the request itself. */
+  /**
+   * If {@code address} is unreachable or no member, {@code source} must commit the request itself.
+   */
   private void followRedirect(ServerMonitor source, String address) {
     ServerMonitor target =
         route.getServers().stream()
-            .filter(member -> member.getAddress().equals(address) && member.isReachable())
+            .filter(
+                member ->
+                    member.getAddress().equals(address) && member.getHealth() != Health.UNREACHABLE)
             .findFirst()
             .orElse(source);
+    if (!target.isReachable()) {
+      awaitsSilentCommitter = true;
+      scheduler.scheduleTask(
+          REDIRECT_POLL_INTERVAL, () -> handleEvent(() -> awaitsSilentCommitter = false));
+    }
     if (!attempts.containsKey(target)) {
       redirectCount = target.equals(source) ? MAX_REDIRECT_COUNT : redirectCount + 1;
       failures.remove(target);

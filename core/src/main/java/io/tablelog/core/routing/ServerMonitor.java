@@ -1,6 +1,5 @@
 package io.tablelog.core.routing;
 
-import com.google.common.collect.Comparators;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
@@ -51,6 +50,18 @@ final class ServerMonitor {
   /** The first answer waits for class loading and the TLS handshake. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * A new process on a busy machine may take this long, and must not drop its connection meanwhile.
+   */
+  private static final Duration FIRST_PING_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * Each return of a lost server doubles its silence timeout, until it has been stable this long.
+   */
+  private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
+
+  private static final int MAX_TIMEOUT_FACTOR = 8;
+
   /** Between two pings of a lost server, and between two retries once the budget is spent. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
@@ -75,6 +86,8 @@ final class ServerMonitor {
   private volatile HealthPeriod current = new HealthPeriod(Health.HEALTHY, 0);
   private String lossReason = "";
   private long lossNanos;
+  private long stableSinceNanos;
+  private int timeoutFactor = 1;
   private long lastUseNanos;
   private boolean hasAnswered;
   private boolean checkScheduled;
@@ -121,6 +134,12 @@ final class ServerMonitor {
     return hasAnswered
         ? Duration.ofNanos(scheduler.getNanoTime() - lossNanos)
         : ChronoUnit.FOREVER.getDuration();
+  }
+
+  /** Returns whether the server has been silent so briefly that it may only be busy. */
+  boolean mayBeBusy() {
+    return getHealth() == Health.SILENT
+        && measureOutage().compareTo(Health.SILENT.period.dividedBy(3)) < 0;
   }
 
   synchronized String describeLoss() {
@@ -174,7 +193,7 @@ final class ServerMonitor {
     hasAnswered = true;
     silentCheckCount = 0;
     if (current.health() == Health.SILENT) {
-      changeHealth(Health.RECOVERING);
+      recordReturn(Health.HEALTHY);
     }
   }
 
@@ -229,6 +248,12 @@ final class ServerMonitor {
     }
   }
 
+  private void recordReturn(Health health) {
+    timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
+    stableSinceNanos = scheduler.getNanoTime();
+    changeHealth(health);
+  }
+
   private synchronized void changeHealth(Health health) {
     current = new HealthPeriod(health, scheduler.getNanoTime() + health.period.toNanos());
     List<Consumer<ServerMonitor>> notified = List.copyOf(watchers);
@@ -254,18 +279,25 @@ final class ServerMonitor {
       lastPingNanos = scheduler.getNanoTime();
     }
     Futures.observeOutcome(
-        Futures.callOperation(
-            () ->
-                connection.pingServer(
-                    Comparators.max(CONNECT_TIMEOUT, silenceTimeout.multipliedBy(4)))),
+        Futures.callOperation(() -> connection.pingServer(choosePingTimeout())),
         unused -> recordPingAnswer(),
         this::recordPingFailure);
   }
 
+  /** A ping that times out replaces the connection, so it outlasts any silence of a live server. */
+  private synchronized Duration choosePingTimeout() {
+    if (hasAnswered && current.health() == Health.UNREACHABLE) {
+      return CONNECT_TIMEOUT;
+    }
+    return silenceTimeout
+        .multipliedBy(timeoutFactor)
+        .plus(hasAnswered ? Health.SILENT.period : FIRST_PING_TIMEOUT);
+  }
+
   private synchronized void recordPingAnswer() {
     pinging = false;
-    if (!isReachable()) {
-      changeHealth(Health.RECOVERING);
+    if (current.health() == Health.UNREACHABLE) {
+      recordReturn(Health.RECOVERING);
     }
     if (hasAnswered) {
       // The cap keeps one long pause from slowing the next detection.
@@ -319,9 +351,16 @@ final class ServerMonitor {
 
   /** Counts checks instead of elapsed time, so that a pause of this process suspects no server. */
   private boolean countSilence() {
+    if (silentCheckCount >= CHECKS_PER_TIMEOUT) {
+      // Only the longer timeout has prevented another false alarm.
+      stableSinceNanos = scheduler.getNanoTime();
+    } else if (scheduler.getNanoTime() - stableSinceNanos > STABLE_PERIOD.toNanos()) {
+      timeoutFactor = 1;
+    }
     long intervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
     long extraNanos = hasAnswered ? 2 * averagePingNanos : CONNECT_TIMEOUT.toNanos();
-    if (++silentCheckCount >= CHECKS_PER_TIMEOUT + extraNanos / intervalNanos) {
+    if (++silentCheckCount
+        >= (long) timeoutFactor * CHECKS_PER_TIMEOUT + extraNanos / intervalNanos) {
       recordLoss(
           Health.SILENT,
           "no answer for %d ms".formatted(silentCheckCount * intervalNanos / 1_000_000));

@@ -32,6 +32,7 @@ final class FakeServer implements ServerConnection, TableBackend {
   RequestContext lastContext;
   boolean paused;
   Code failureCode;
+  Duration pingLatency = Duration.ofMillis(1);
   Duration latency = Duration.ofMillis(60);
   Function<CommitRequest, CommitResponse> responder;
 
@@ -51,7 +52,9 @@ final class FakeServer implements ServerConnection, TableBackend {
   void redirectTo(String address) {
     responder =
         request ->
-            request.getAcceptsRedirect() && !request.getUnreachableServersList().contains(address)
+            request.getAcceptsRedirect()
+                    && (!request.getUnreachableServersList().contains(address)
+                        || request.getSilentServersList().contains(address))
                 ? CommitResponse.newBuilder().setRedirectAddress(address).build()
                 : createAcceptance();
   }
@@ -60,9 +63,7 @@ final class FakeServer implements ServerConnection, TableBackend {
   public CompletableFuture<Void> pingServer(Duration timeout) {
     pingCount++;
     return answerAfter(
-        Duration.ofMillis(1),
-        failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null,
-        () -> null);
+        pingLatency, failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null, () -> null);
   }
 
   @Override

@@ -414,6 +414,29 @@ class ServerRouterTest {
   }
 
   @Test
+  void waitsForASilentCommitterThatStillWritesTheLogAndThenToleratesLongerSilence() {
+    servers.get(0).latency = Duration.ofMillis(550);
+    servers.get(0).pingLatency = Duration.ofMillis(450);
+    servers.get(1).redirectTo(addresses.get(0));
+
+    assertThat(commitWithin(600)).isEqualTo(0);
+    assertThat(servers.get(1).commits).hasSize(2);
+
+    servers.get(1).commits.clear();
+    assertThat(commitWithin(600)).isEqualTo(0);
+    assertThat(servers.get(1).commits).allMatch(copy -> copy.getUnreachableServersCount() == 0);
+  }
+
+  @Test
+  void leavesACommitterFromWhichOnlyThisClientIsCutOff() {
+    servers.get(0).paused = true;
+    servers.get(1).redirectTo(addresses.get(0));
+
+    assertThat(commitWithin(1500)).isEqualTo(1);
+    assertThat(commitWithin(65)).isEqualTo(1);
+  }
+
+  @Test
   void sendsNothingWhileIdle() {
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(scheduler.countTasks()).isZero();
