@@ -15,19 +15,21 @@ public final class SourceIds {
         || sourceId.equals(original.getSourceId())) {
       return Optional.empty();
     }
+    // A creation is acknowledged with its data entry, which follows the create entry.
+    long version = original.getVersion() + (original.getKey().getIncarnation() == 0 ? 1 : 0);
     String message =
         "Batch %s of writerId=%s was committed as version %s with sourceId=%s, not sourceId=%s; nothing was committed"
             .formatted(
                 original.getKey().getBatchNumber(),
                 original.getKey().getWriterId(),
-                original.getVersion(),
+                version,
                 original.getSourceId(),
                 sourceId);
     return Optional.of(
         Refusal.newBuilder()
             .setReason(Refusal.Reason.SOURCE_MISMATCH)
             .setMessage(message)
-            .setVersion(original.getVersion())
+            .setVersion(version)
             .build());
   }
 }
