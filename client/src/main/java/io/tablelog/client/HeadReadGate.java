@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Prevents the starvation of a slow head read. A handle repeats a read whose answer is older than a
- * version that it has delivered, so faster reads could invalidate every attempt. Thread-safe.
+ * version that it has delivered, so faster reads or its own commits could invalidate every attempt.
+ * Thread-safe.
  */
 final class HeadReadGate {
   private final Executor executor;

@@ -49,8 +49,8 @@ final class TableSession {
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
 
   /**
-   * From this repetition of a head read on, the handle's new head reads wait for it, and its
-   * commits no longer invalidate it.
+   * From this repetition of a head read on, the handle's new head reads and the acknowledgements of
+   * its commits wait for it.
    */
   private static final int PRIORITY_REPETITION_NUMBER = 3;
 
@@ -63,7 +63,7 @@ final class TableSession {
   private final HeadReadGate headReads;
   private final PartStore parts;
   private final AtomicLong highestVersion;
-  private final AtomicLong highestReadVersion = new AtomicLong();
+
   private final AtomicReference<KnownDefinition> known;
 
   TableSession(
@@ -218,7 +218,9 @@ final class TableSession {
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
     return Futures.callOperation(() -> service.submitCommit(request))
         .thenApply(RefusalException::requireAccepted)
-        .thenCompose(accepted -> recordCommit(request.getRecord().getEntry(), accepted))
+        .thenCompose(
+            accepted ->
+                headReads.startCall(() -> recordCommit(request.getRecord().getEntry(), accepted)))
         .exceptionally(
             failure -> {
               throw Failures.translateCommitFailure(failure);
@@ -226,7 +228,7 @@ final class TableSession {
   }
 
   private CompletableFuture<Committed> recordCommit(Entry entry, Accepted accepted) {
-    highestVersion.accumulateAndGet(accepted.getVersion(), Math::max);
+    recordVersion(accepted.getVersion());
     return accepted.getDuplicate()
         ? BatchHistory.confirmDuplicate(
             service,
@@ -237,9 +239,8 @@ final class TableSession {
         : completedFuture(new Committed(accepted.getVersion(), false));
   }
 
-  /** Makes later head reads return at least {@code version}, which a read has delivered. */
+  /** Makes later head reads return at least the committed {@code version}. */
   void recordVersion(long version) {
-    highestReadVersion.accumulateAndGet(version, Math::max);
     highestVersion.accumulateAndGet(version, Math::max);
   }
 
@@ -314,13 +315,7 @@ final class TableSession {
                     version,
                     request.getMinimumVersion());
               }
-              long seenVersion = highestVersion.getAndAccumulate(version, Math::max);
-              long readVersion = highestReadVersion.getAndAccumulate(version, Math::max);
-              if (selectsHead
-                  && version
-                      < (repetitionNumber < PRIORITY_REPETITION_NUMBER
-                          ? seenVersion
-                          : readVersion)) {
+              if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
                 return repeatRead(request, repetitionNumber + 1, context);
               }
               checkIncarnation(response);

@@ -134,7 +134,7 @@ class UnreliableServiceTest extends DirectModeFixture {
   }
 
   @Test
-  void delaysNoCommitForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
+  void delaysOnlyTheAcknowledgementForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
     DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
     DelayedRead attempt =
@@ -148,12 +148,19 @@ class UnreliableServiceTest extends DirectModeFixture {
             });
     try (Append append = handle.beginAppend().join()) {
       addFiles(append, "a", 1);
-      assertThat(append.commitBatch(BatchId.of("writer", 3)).version()).isEqualTo(5);
-    }
-    attempt.delivery().complete(null);
+      CompletableFuture<Void> logged = new CompletableFuture<>();
+      commitFaults.add(
+          response -> response.whenComplete((value, failure) -> logged.complete(null)));
+      CompletableFuture<Committed> committed = append.commitBatchAsync(BatchId.of("writer", 3));
+      logged.join();
+      assertThat(listFiles(table)).hasSize(4);
+      assertThat(committed).isNotDone();
 
-    assertThat(slowPlan.join().files()).hasSize(3);
-    assertThat(handle.planScan(hasTag("a"), Duration.ofHours(1)).join().files()).hasSize(4);
+      attempt.delivery().complete(null);
+
+      assertThat(slowPlan.join().files()).hasSize(3);
+      assertThat(committed.join().version()).isEqualTo(5);
+    }
   }
 
   @Test

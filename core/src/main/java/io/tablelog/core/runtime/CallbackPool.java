@@ -2,7 +2,7 @@ package io.tablelog.core.runtime;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,10 +19,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class CallbackPool implements Executor {
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** On a saturated machine, shorter waits for locks are common, and more threads prolong them. */
+  private static final long MIN_BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int threadCount;
   private final ThreadPoolExecutor threads;
   private final ScheduledExecutorService timer;
-  private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
+  private final Map<Thread, Long> taskStartNanos = new ConcurrentHashMap<>();
   private final AtomicBoolean checkScheduled = new AtomicBoolean();
 
   private final class QueuedTask implements Runnable {
@@ -35,11 +38,11 @@ final class CallbackPool implements Executor {
 
     @Override
     public void run() {
-      busyThreads.add(Thread.currentThread());
+      taskStartNanos.put(Thread.currentThread(), System.nanoTime());
       try {
         task.run();
       } finally {
-        busyThreads.remove(Thread.currentThread());
+        taskStartNanos.remove(Thread.currentThread());
       }
     }
   }
@@ -75,11 +78,17 @@ final class CallbackPool implements Executor {
     boolean isDelayed =
         threads.getQueue().peek() instanceof QueuedTask oldest
             && System.nanoTime() - oldest.arrivalNanos >= MAX_WAIT_NANOS;
-    long blockedCount =
-        isDelayed ? busyThreads.stream().filter(CallbackPool::isBlocked).count() : 0;
+    long blockedCount = isDelayed ? countBlockedThreads() : 0;
     checkScheduled.set(false);
     scheduleCheck();
     threads.setCorePoolSize(threadCount + 2 * (int) blockedCount);
+  }
+
+  private long countBlockedThreads() {
+    long nowNanos = System.nanoTime();
+    return taskStartNanos.entrySet().stream()
+        .filter(task -> nowNanos - task.getValue() >= MIN_BLOCKED_NANOS && isBlocked(task.getKey()))
+        .count();
   }
 
   /** A thread that waits for a socket or a file is runnable, but in native code. */
