@@ -154,6 +154,35 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
+  void addsTheStructMembersThatAMergeCopies() {
+    String merge =
+        "MERGE WITH SCHEMA EVOLUTION INTO u USING (SELECT %d id, struct(2 b, 3 c) n, 4 a) s ON u.id = s.id WHEN ";
+    runSql(
+        "CREATE TABLE u AS SELECT 0 id, struct(1 a) n",
+        merge.formatted(0) + "MATCHED THEN UPDATE SET u.n.b = s.n.b, n.a = s.a");
+    assertThat(queryRows("TABLE u")).containsExactly("0,[4,2]");
+    runSql(merge.formatted(1) + "NOT MATCHED THEN INSERT (id, n) VALUES (s.id, s.n)");
+    assertThat(queryRows("TABLE u")).containsExactlyInAnyOrder("0,[4,2,null]", "1,[null,2,3]");
+  }
+
+  @Test
+  void evolvesTheSchemaInASecondRun() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (100, 'old')"));
+    runSql(
+        UPSERT.formatted("WITH SCHEMA EVOLUTION", "SELECT max(run_hook(id)) id, 1 added FROM t"));
+    assertThat(queryRows("SELECT id FROM t WHERE added = 1")).containsExactly("100");
+  }
+
+  @Test
+  void readsARecursiveQuery() {
+    String keys = "WITH RECURSIVE r(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM r WHERE id < 1) ";
+    runSql(
+        keys + UPSERT.formatted("", "SELECT id, 'new' v FROM r"),
+        keys + "DELETE FROM t WHERE id IN (SELECT id + 2 FROM r)");
+    assertCounts(4, 2);
+  }
+
+  @Test
   void addsNoColumnIfTheMergeFails() {
     assertThatThrownBy(
             () ->

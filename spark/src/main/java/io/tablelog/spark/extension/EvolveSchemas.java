@@ -4,10 +4,10 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.WriteOptions;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -29,6 +29,7 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
@@ -88,14 +89,15 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
     Seq<MergeAction> notMatched = expandStars(merge.notMatchedActions(), source);
     List<MergeAction> actions =
         Stream.concat(Seqs.stream(matched), Seqs.stream(notMatched)).toList();
-    StructField[] copiedColumns =
-        Arrays.stream(source.schema().fields())
-            .filter(
-                column -> actions.stream().anyMatch(action -> copiesColumn(action, column.name())))
-            .toArray(StructField[]::new);
+    LogicalPlan analyzedTarget = Relations.analyzePlan(merge.targetTable());
+    StructType copiedColumns =
+        selectFields(
+            source.schema(),
+            List.of(),
+            path -> actions.stream().anyMatch(action -> copiesField(action, path, analyzedTarget)));
     LogicalPlan aliasedTarget =
-        evolveTarget(target, new StructType(copiedColumns))
-            .map(relation -> replaceLeaf(Relations.analyzePlan(merge.targetTable()), relation))
+        evolveTarget(target, copiedColumns)
+            .map(relation -> replaceLeaf(analyzedTarget, relation))
             .orElse(merge.targetTable());
     LogicalPlan evolved =
         merge.copy(
@@ -129,18 +131,55 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
                 }));
   }
 
-  private static boolean copiesColumn(MergeAction action, String column) {
+  /** Returns the fields whose paths are selected, and the structs that contain them. */
+  private static StructType selectFields(
+      StructType struct,
+      List<String> parentPath,
+      java.util.function.Predicate<List<String>> isSelected) {
+    StructType selected = new StructType();
+    for (StructField field : struct.fields()) {
+      List<String> path = Stream.concat(parentPath.stream(), Stream.of(field.name())).toList();
+      if (isSelected.test(path)) {
+        selected = selected.add(field);
+      } else if (field.dataType() instanceof StructType members) {
+        StructType selectedMembers = selectFields(members, path, isSelected);
+        selected =
+            selectedMembers.isEmpty() ? selected : selected.add(field.name(), selectedMembers);
+      }
+    }
+    return selected;
+  }
+
+  private static boolean copiesField(MergeAction action, List<String> path, LogicalPlan target) {
     return action.exists(
         node ->
             node instanceof Assignment assignment
-                && isColumn(assignment.key(), column)
-                && isColumn(assignment.value(), column));
+                && findPrefix(assignment.value(), path).isPresent()
+                // The key's prefix must name the target, not a struct in it.
+                && findPrefix(assignment.key(), path)
+                    .filter(
+                        prefix ->
+                            prefix.isEmpty()
+                                || target.resolve(prefix, SQLConf.get().resolver()).isEmpty())
+                    .isPresent());
   }
 
-  private static boolean isColumn(Expression expression, String column) {
-    return expression instanceof UnresolvedAttribute unresolved
-        ? unresolved.nameParts().last().equalsIgnoreCase(column)
-        : expression instanceof Attribute attribute && attribute.name().equalsIgnoreCase(column);
+  /** Returns the parts of a column reference that precede {@code path}, if it ends with that. */
+  private static Optional<Seq<String>> findPrefix(Expression reference, List<String> path) {
+    if (!(reference instanceof Attribute column)) {
+      return Optional.empty();
+    }
+    List<String> parts =
+        column instanceof UnresolvedAttribute unresolved
+            ? Seqs.stream(unresolved.nameParts()).toList()
+            : List.of(column.name());
+    int prefixLength = parts.size() - path.size();
+    return prefixLength >= 0
+            && IntStream.range(0, path.size())
+                .allMatch(
+                    index -> path.get(index).equalsIgnoreCase(parts.get(prefixLength + index)))
+        ? Optional.of(Seqs.collect(parts.stream().limit(prefixLength)))
+        : Optional.empty();
   }
 
   /** Returns the evolved relation, or empty if the table needs no change. */

@@ -32,7 +32,7 @@ public final class PlanRowChanges extends SparkStrategy {
   static final class HideFromOptimizer extends Rule<LogicalPlan> {
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
-      return Commands.findTarget(plan).isPresent() ? new OpaquePlan(plan) : plan;
+      return Commands.findCommand(plan).<LogicalPlan>map(OpaquePlan::new).orElse(plan);
     }
   }
 
@@ -65,7 +65,7 @@ public final class PlanRowChanges extends SparkStrategy {
     return DriverResources.getCurrent()
         .findExecution()
         .map(QueryExecution::normalized)
-        .filter(command -> Commands.findTarget(command).isPresent())
+        .flatMap(Commands::findCommand)
         .map(PlanRowChanges::completeAnalysis);
   }
 

@@ -53,7 +53,7 @@ public record TableVersion(
    */
   public void applySchemaChanges(Transaction transaction) {
     checkState(
-        transaction.getDefinition().getSchema().equals(getCommittedSchema()),
+        transaction.getSnapshot().getDefinition().getSchema().equals(getCommittedSchema()),
         "The schema of table %s changed after the query was planned; run it again",
         table.getName());
     if (!pendingChanges.isEmpty()) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.optimizer.InlineCTE;
 import org.apache.spark.sql.catalyst.plans.logical.Assignment;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.InsertAction;
@@ -18,6 +19,7 @@ import org.apache.spark.sql.catalyst.plans.logical.MergeAction;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateAction;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.Option;
 import scala.collection.immutable.Seq;
@@ -40,6 +42,14 @@ public final class Commands {
             && relation.table() instanceof VersionedTable
         ? Optional.of(relation)
         : Optional.empty();
+  }
+
+  /** Returns the command on a Tablelog table that an analyzed statement consists of, if any. */
+  public static Optional<LogicalPlan> findCommand(LogicalPlan statement) {
+    // The analyzer inlines a command's WITH clause itself, unless it is recursive.
+    return statement instanceof WithCTE with
+        ? findTarget(with.plan()).map(target -> new InlineCTE(true, false).apply(statement))
+        : findTarget(statement).map(target -> statement);
   }
 
   /** Converts an analyzed command, whose assignments are in the order of the target's columns. */
