@@ -38,11 +38,12 @@ final class Route {
 
   private Route(
       List<ServerMonitor> ranks,
+      int preferredRank,
       boolean carriesCommits,
       RequestWindow window,
       RequestWindow renewalWindow) {
     this.ranks = ranks;
-    this.servers = ranks;
+    this.servers = preferredRank == 0 ? ranks : moveToFront(ranks, ranks.get(preferredRank));
     this.carriesCommits = carriesCommits;
     this.window = window;
     this.renewalWindow = renewalWindow;
@@ -51,13 +52,12 @@ final class Route {
   /** Returns a route that prefers the last known committer. */
   static Route createForCommits(List<ServerMonitor> ranks, Scheduler scheduler) {
     return new Route(
-        ranks, true, new RequestWindow(scheduler, null), new RequestWindow(scheduler, null));
+        ranks, 0, true, new RequestWindow(scheduler, null), new RequestWindow(scheduler, null));
   }
 
   /** Returns a route that prefers the server at {@code rank}. */
   static Route createForReads(List<ServerMonitor> ranks, int rank, RequestWindow window) {
-    return new Route(
-        rank == 0 ? ranks : moveToFront(ranks, ranks.get(rank)), false, window, window);
+    return new Route(ranks, rank, false, window, window);
   }
 
   /** Returns the preferred server, and then the others by rank. Empty in direct mode. */
@@ -73,14 +73,19 @@ final class Route {
     return requestClass == RequestClass.RENEWAL ? renewalWindow : window;
   }
 
-  /** Returns the healthiest reachable server that is not excluded. Commits need no warm cache. */
+  /**
+   * Returns the healthiest reachable server that is not excluded. Commits need no warm cache. While
+   * all servers recover, reads leave the first rank to the backlog of commits.
+   */
   @Nullable ServerMonitor chooseServer(Predicate<ServerMonitor> isExcluded) {
     ServerMonitor best = null;
     Health bestHealth = Health.SILENT;
     for (ServerMonitor server : servers) {
       Health actual = server.getHealth();
       Health health = carriesCommits && actual == Health.RECOVERING ? Health.HEALTHY : actual;
-      if (health.compareTo(bestHealth) < 0 && !isExcluded.test(server)) {
+      boolean sparesCommitter =
+          health == Health.RECOVERING && health == bestHealth && ranks.get(0).equals(best);
+      if ((health.compareTo(bestHealth) < 0 || sparesCommitter) && !isExcluded.test(server)) {
         best = server;
         bestHealth = health;
       }
@@ -108,10 +113,18 @@ final class Route {
         new LastAnswer(server, nowNanos, averageNanos + (latencyNanos - averageNanos) / 16);
   }
 
-  /** Forgets the window and the latency of servers that will return with empty caches. */
+  /** Forgets what it has learned from servers that will all return with empty caches. */
   void recordOutage() {
+    if (carriesCommits) {
+      servers = ranks;
+    }
     lastAnswer = null;
     window.setSize(RequestWindow.DEFAULT_SIZE);
+  }
+
+  /** Returns whether any server has answered since the last outage. */
+  boolean hasAnswer() {
+    return lastAnswer != null;
   }
 
   /** Returns whether {@code server} has completed another request, and so is only busy. */

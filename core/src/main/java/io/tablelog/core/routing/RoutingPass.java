@@ -171,20 +171,36 @@ final class RoutingPass<R> {
     return true;
   }
 
-  /**
-   * Once a copy has shown that a server is degraded, its other requests follow without a budget.
-   */
   private void handleHealthChange(ServerMonitor server) {
     handleEvent(
         () -> {
-          ServerMonitor next = chooseUntriedServer();
-          if (server.getHealth() == Health.DEGRADED
-              && attempts.keySet().equals(Set.of(server))
-              && next != null
-              && next.getHealth() != Health.DEGRADED) {
-            startAttempt(next);
+          if (server.getHealth() == Health.DEGRADED) {
+            leaveDegradedServer(server);
+          } else if (server.getHealth() == Health.RECOVERING) {
+            moveToReturnedServer(server);
           }
         });
+  }
+
+  /** Once a copy has shown that a server is degraded, its other requests need no budget. */
+  private void leaveDegradedServer(ServerMonitor server) {
+    ServerMonitor next = chooseUntriedServer();
+    if (attempts.keySet().equals(Set.of(server))
+        && next != null
+        && next.getHealth() != Health.DEGRADED) {
+      startAttempt(next);
+    }
+  }
+
+  /** Servers that restart together return in any order, but only one should start to commit. */
+  private void moveToReturnedServer(ServerMonitor server) {
+    if (!route.hasAnswer()
+        && !attempts.containsKey(server)
+        && server.equals(route.chooseServer(other -> false))) {
+      attempts.values().forEach(attempt -> effects.add(attempt::cancelRequest));
+      attempts.clear();
+      failures.clear();
+    }
   }
 
   private void watchServer(ServerMonitor server, boolean assumesReachable) {
@@ -242,7 +258,7 @@ final class RoutingPass<R> {
       if (other.equals(receiver)) {
         continue;
       }
-      if (other.mayBeBusy()) {
+      if (other.mayBeBusy() || (!other.isReachable() && !route.hasAnswer())) {
         options.addSilentServers(other.getAddress());
       }
       ServiceException failure = failures.get(other);
@@ -307,7 +323,8 @@ final class RoutingPass<R> {
         route.getServers().stream()
             .filter(
                 member ->
-                    member.getAddress().equals(address) && member.getHealth() != Health.UNREACHABLE)
+                    member.getAddress().equals(address)
+                        && (member.isReachable() || member.mayBeBusy()))
             .findFirst()
             .orElse(source);
     if (!target.isReachable()) {

@@ -132,7 +132,7 @@ public final class ServerRouter {
     ServerMonitor preferred = Iterables.getFirst(route.getServers(), null);
     if (preferred != null
         && preferred.getHealth() == Health.RECOVERING
-        && !preferred.equals(route.chooseServer(server -> false))
+        && route.getServers().stream().anyMatch(server -> server.getHealth() == Health.HEALTHY)
         && preferred.tryAcquireRetry()) {
       Futures.observeOutcome(
           Futures.callOperation(

@@ -437,6 +437,23 @@ class ServerRouterTest {
   }
 
   @Test
+  void givesTheFirstRankAllCommitsAndNoReadsAfterAllServersRestart() {
+    servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
+    servers.forEach(server -> server.latency = Duration.ofMillis(1800));
+    direct.paused = true;
+    scheduler.scheduleTask(Duration.ofSeconds(5), () -> servers.get(2).failureCode = null);
+    scheduler.scheduleTask(
+        Duration.ofSeconds(6), () -> servers.forEach(server -> server.failureCode = null));
+
+    assertThat(commitWithin(8500)).isEqualTo(0);
+    assertThat(servers.get(2).lastContext.isCancelled()).isTrue();
+
+    assertThat(List.of(readWithin(createService(), 1900), readWithin(createService(), 1900)))
+        .containsOnly(1L);
+    assertThat(servers.get(0).readCount).isZero();
+  }
+
+  @Test
   void sendsNothingWhileIdle() {
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(scheduler.countTasks()).isZero();
