@@ -46,6 +46,8 @@ With the table function, the profile was flat. In one run, splitting took 3.5 s 
 generations of 32 and 200 MB and huge pages made no difference above the noise. Two things were not tried: splitting the file at
 record boundaries, which needs a second CSV scanner, and writing Parquet from the Java rows without DuckDB.
 
+Appends now write Parquet from the Java rows, which recovered the loss; see [parquet-writer.md](parquet-writer.md).
+
 ## Limits
 
 Three rows of 4,096 columns take 4.6 s, and 10,000 partitions of one row take 38 s, both with the table function and beside a running build. Those are the limits. An input with

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Copies groups of files on threads of this process, in at most half of its heap. */
+/** Copies groups of files on threads of this process, in about half of its heap. */
 public final class LocalGroupCopier implements Compactor.GroupCopier {
   /** A small group mostly waits for the store, so several of them share a processor. */
   private static final int SMALL_GROUPS_PER_THREAD = 8;

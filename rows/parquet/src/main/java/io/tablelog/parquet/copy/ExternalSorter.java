@@ -1,6 +1,7 @@
 package io.tablelog.parquet.copy;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.RowBatch;
@@ -24,7 +25,9 @@ import java.util.function.Consumer;
 final class ExternalSorter implements AutoCloseable {
   private static final int MAX_MERGED_RUN_COUNT = 16;
 
-  /** A merge holds a few row groups of each run in memory. */
+  /** What a merge holds of each run: the prefetched row groups, and the decoded pages. */
+  private static final int MERGED_RUN_BYTE_COUNT = 16 << 20;
+
   private static final int RUN_GROUP_BYTE_COUNT = 4 << 20;
 
   /** What a sort needs for each row, if few rows have equal prefixes. */
@@ -68,9 +71,13 @@ final class ExternalSorter implements AutoCloseable {
     }
     runs.add(writeRun(this::sortBuffer));
     buffer = new RowBatch(schema.getColumns());
-    while (runs.size() > MAX_MERGED_RUN_COUNT) {
+    int fanIn =
+        (int)
+            Longs.constrainToRange(
+                options.memoryByteCount() / MERGED_RUN_BYTE_COUNT, 2, MAX_MERGED_RUN_COUNT);
+    while (runs.size() > fanIn) {
       runs =
-          Lists.partition(runs, MAX_MERGED_RUN_COUNT).stream()
+          Lists.partition(runs, fanIn).stream()
               .map(group -> writeRun(output -> mergeRuns(group, output)))
               .toList();
     }

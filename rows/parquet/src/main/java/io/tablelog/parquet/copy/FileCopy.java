@@ -34,13 +34,6 @@ public record FileCopy(
     inputs = List.copyOf(inputs);
     copiedPositions = List.copyOf(copiedPositions);
     outputs = List.copyOf(outputs);
-    // Rows that spread over partitions would lose their order, and so their positions.
-    for (DataFile output : outputs) {
-      checkArgument(
-          output.isInPartition(inputs.get(0).getPartition()),
-          "A row of %s has other partition values than its file",
-          inputs.get(0).getPartition());
-    }
     long inputRowCount =
         copiedPositions.stream().mapToLong(RoaringBitmap::getLongCardinality).sum();
     long outputRowCount = outputs.stream().mapToLong(DataFile::getPhysicalRowCount).sum();

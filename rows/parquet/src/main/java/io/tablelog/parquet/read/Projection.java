@@ -26,6 +26,8 @@ import java.util.OptionalLong;
 
 /** Produces the requested columns from the leaves, the partition and the attributes of one file. */
 final class Projection {
+  private static final int[] ZERO_INDEXES = new int[RowBatch.TARGET_ROW_COUNT];
+
   private final TableDefinition definition;
   private final DataFile file;
   private final List<LeafColumn> storedLeaves;
@@ -68,8 +70,9 @@ final class Projection {
 
   private ColumnReader projectColumn(Field field, ParquetField root) {
     return root.findChild(field, definition, file.hasFieldIds())
+        .filter(stored -> file.getPartition().indexOf(field.id()) < 0)
         .map(stored -> projectStoredColumn(field, stored))
-        .orElseGet(() -> projectAbsentColumn(field));
+        .orElseGet(() -> projectConstant(field));
   }
 
   private ColumnReader projectStoredColumn(Field field, ParquetField stored) {
@@ -88,17 +91,15 @@ final class Projection {
     };
   }
 
-  /** An imported file may have its partition values only in its path, and so in the log. */
-  private ColumnReader projectAbsentColumn(Field field) {
+  /** Repeats the partition value, which an imported file may have only in the log, or else null. */
+  private ColumnReader projectConstant(Field field) {
     Partition partition = file.getPartition();
     int partitionIndex = partition.indexOf(field.id());
     Value value = partitionIndex < 0 ? null : partition.getValue(partitionIndex);
-    Object constant = value == null ? null : value.toObject(field.type());
-    return (positions, start, end, target) -> {
-      for (int index = start; index < end; index++) {
-        target.appendObject(constant);
-      }
-    };
+    ColumnVector constant = ColumnVector.createVector(field.type());
+    constant.appendObject(value == null ? null : value.toObject(field.type()));
+    return (positions, start, end, target) ->
+        target.appendSelection(constant, ZERO_INDEXES, 0, end - start);
   }
 
   /** Replaces each null with {@code base + step * position}, if the file has a base. */
@@ -108,7 +109,7 @@ final class Projection {
     boolean isImported =
         !file.hasFieldIds()
             || (base.isPresent() && ExternalStores.isAbsolute(file.getPhysicalPath()));
-    ColumnReader stored = isImported ? projectAbsentColumn(field) : projectColumn(field, root);
+    ColumnReader stored = isImported ? projectConstant(field) : projectColumn(field, root);
     if (base.isEmpty()) {
       return stored;
     }

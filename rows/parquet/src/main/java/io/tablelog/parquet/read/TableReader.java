@@ -34,8 +34,8 @@ import org.roaringbitmap.RoaringBitmap;
  * Opens the data files of one table. Thread-safe.
  *
  * <p>The columns to read are top-level fields of the table's schema, or those of {@link
- * io.tablelog.parquet.format.RowLineage}, in any order. A column that a file lacks has the file's
- * partition value, its inherited lineage, or null.
+ * io.tablelog.parquet.format.RowLineage}, in any order. A partition column has the file's partition
+ * value, and a column that the file lacks has its inherited lineage, or null.
  */
 public final class TableReader {
   /** A smaller file is read with one request. */
