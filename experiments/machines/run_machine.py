@@ -4,12 +4,12 @@
 import argparse
 import dataclasses
 import datetime
+import json
 import os
 import pathlib
 import shutil
 import signal
 import subprocess
-import json
 import time
 import urllib.request
 
@@ -19,6 +19,18 @@ STORAGE_PORT = 9000
 PROXY_PORT = 9100
 COORDINATOR_PORT = 7500
 SERVER_URL = "http://127.0.0.1:7401"
+
+
+def format_fixed_heap(size):
+    return f"-Xms{size} -Xmx{size} -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages"
+
+
+# Dozens of JVMs must not each size their heap and their thread pools for the whole machine.
+SMALL_WORKER_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
+# The compiler and page faults would otherwise saturate the clients' machines.
+LARGE_WORKER_OPTIONS = format_fixed_heap("4g") + " -XX:MaxInlineLevel=5 -XX:FreqInlineSize=70 -XX:InlineSmallCode=500"
+# The heap that a server chooses on a machine with 4 GiB.
+SMALL_SERVER_OPTIONS = format_fixed_heap("2880m")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,19 +43,19 @@ class Scenario:
     # The --kinds of each worker on one client machine.
     worker_kinds: tuple = ("writer",) * 38 + ("merge,dashboard",) * 2
     has_small_server: bool = False
+    preload_s: int = 85
 
 
-OVERLOAD = Scenario(server_count=1, worker_kinds=("writer",) * 2, has_small_server=True)
+OVERLOAD = Scenario(server_count=1, worker_kinds=("writer",) * 2, has_small_server=True, preload_s=50)
 ONE_MACHINE = Scenario(storage_count=0, server_count=0, client_count=1, worker_kinds=())
 SCENARIOS = {
-    "kobalt": Scenario(),
     "restart": Scenario(),
     "server-faults": Scenario(),
     "restart-peak": Scenario(server_count=3, worker_kinds=("writer,dashboard",) * 4),
-    "aligned-bursts": Scenario(worker_kinds=("writer,dashboard",) * 4),
     "direct-writers": Scenario(server_count=0, worker_kinds=("writer",) * 4),
     "commit-overload-3x": OVERLOAD,
     "commit-overload-10x": OVERLOAD,
+    "commit-overload-long": dataclasses.replace(OVERLOAD, client_count=1, worker_kinds=("writer",) * 4),
     "burst-many-tables": ONE_MACHINE,
     "outage-backfill": ONE_MACHINE,
 }
@@ -81,7 +93,7 @@ class Run:
         self.faults = json.loads(self.workload_file.read_text()).get("faults", [])
         self.slot_start = arguments.start + slot_index * arguments.slot_seconds
         self.slot_end = self.slot_start + arguments.slot_seconds - 2
-        self.load_start = self.slot_start + arguments.preload_seconds
+        self.load_start = self.slot_start + self.scenario.preload_s
         self.data_directory = arguments.data / "run"
         self.output_directory = arguments.output / f"{name}.{installation}.{self.slot_start}.{self.client_hosts[0]}"
         self.processes = []
@@ -187,7 +199,7 @@ class Run:
             ["server", "--bind", "0.0.0.0", "--insecure", "--advertised-address", f"{self.host}:7400", "--no-cleanup"],
             command_prefix=["taskset", "-c", "1"] if is_small else [],
             TABLELOG_S3_ENDPOINTS=endpoints,
-            TABLELOG_JAVA_OPTS=self.server_options + (" -Xmx512m" if is_small else ""),
+            TABLELOG_JAVA_OPTS=(SMALL_SERVER_OPTIONS + " " if is_small else "") + self.server_options,
         )
         while not fetch_server_path("/readyz") and time.time() < self.slot_end:
             time.sleep(0.05)
@@ -205,12 +217,11 @@ class Run:
         else:
             arguments += ["--directory", self.data_directory]
         for kinds in self.scenario.worker_kinds:
-            # Dozens of JVMs must not each size their heap and their thread pools for the whole machine.
             is_small = self.scenario.worker_kinds.count(kinds) > 8
             self.start_process(
                 "workers",
                 ["bench-worker", "--coordinator", coordinator, "--kinds", kinds],
-                TABLELOG_JAVA_OPTS="-Xmx512m -XX:ActiveProcessorCount=2" if is_small else "",
+                TABLELOG_JAVA_OPTS=SMALL_WORKER_OPTIONS if is_small else LARGE_WORKER_OPTIONS,
             )
         if self.host == self.client_hosts[0]:
             sleep_until(self.slot_start + 5)
@@ -224,7 +235,6 @@ def parse_arguments():
     parser.add_argument("--client-hosts", required=True, help="the machines for clients, with commas")
     parser.add_argument("--start", required=True, type=int, help="the Unix time of the first slot")
     parser.add_argument("--slot-seconds", type=int, default=240)
-    parser.add_argument("--preload-seconds", type=int, default=75)
     for name in ("installations", "workloads", "data", "output"):
         parser.add_argument("--" + name, required=True, type=lambda text: pathlib.Path(text).resolve())
     parser.add_argument("plans", nargs="+", metavar="WORKLOAD=INSTALLATION,...")
@@ -244,7 +254,7 @@ def main():
             [next(client_hosts) for _ in range(scenario.client_count)],
         )
         if any(arguments.host in group for group in hosts):
-            for slot_index, installation in enumerate(installations.split(",")):
+            for slot_index, installation in enumerate(filter(None, installations.split(","))):
                 Run(arguments, name, hosts, installation, slot_index).run_processes()
 
 

@@ -7,12 +7,17 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Chooses the options of a server's JVM from the memory of the machine or container. The launcher
+ * Chooses the options of a server's JVM from the size of the machine or container. The launcher
  * runs this class before it starts a server. journal/server-jvm.md has the measurements.
  */
 public final class ServerJvmOptions {
   private static final Pattern HEAP_OPTION =
       Pattern.compile("-Xm[sx].*|-XX:(Initial|Min|Max)(HeapSize|RAM\\w*)=.*");
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+  /** A server that listens only on loopback shares its machine with all of its clients. */
+  private static final Pattern REMOTE_BIND_ARGUMENT =
+      Pattern.compile("--bind[= ](?!127\\.|localhost|::1)");
 
   /** Classes, compiled code and thread stacks. */
   private static final long FIXED_OVERHEAD_MIB = 256;
@@ -22,23 +27,39 @@ public final class ServerJvmOptions {
 
   private static final long MIN_HEAP_MIB = 128;
 
-  /** Touching more would delay the start, and take memory that a small warehouse never needs. */
-  private static final long MAX_INITIAL_HEAP_MIB = 4096;
+  /** A larger heap doubles the size of each reference. */
+  private static final long MAX_HEAP_MIB = 31 << 10;
+
+  /**
+   * With fewer processors, the optimizing compiler takes a large share for minutes after a start.
+   */
+  private static final int MIN_PROCESSORS_FOR_FULL_INLINING = 8;
+
+  private static final List<String> LIMITED_INLINING_OPTIONS =
+      List.of("-XX:MaxInlineLevel=5", "-XX:FreqInlineSize=70", "-XX:InlineSmallCode=500");
 
   private ServerJvmOptions() {}
 
-  /** Prints the options of a server that has the machine to itself, given the user's options. */
+  /** Prints the options, given the user's JVM options and the arguments of {@code server}. */
   public static void main(String[] arguments) {
     // This JVM's own options include those of JAVA_TOOL_OPTIONS and JDK_JAVA_OPTIONS.
     List<String> userOptions =
         new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
     userOptions.addAll(List.of(arguments));
-    System.out.println(String.join(" ", chooseOptions(getMemoryMib(), true, userOptions)));
+    List<String> options =
+        isDedicated(userOptions)
+            ? chooseOptions(getMemoryMib(), true, userOptions)
+            : chooseSharedOptions(1, userOptions);
+    System.out.println(String.join(" ", options));
   }
 
   /** Returns the options of each of {@code serverCount} servers that share half of the memory. */
   public static List<String> chooseSharedOptions(int serverCount, List<String> userOptions) {
     return chooseOptions(getMemoryMib() / 2 / serverCount, false, userOptions);
+  }
+
+  static boolean isDedicated(List<String> serverArguments) {
+    return REMOTE_BIND_ARGUMENT.matcher(String.join(" ", serverArguments)).find();
   }
 
   /** Returns the options that precede {@code userOptions}, and never contradict them. */
@@ -47,11 +68,21 @@ public final class ServerJvmOptions {
     if (System.getProperty("os.name", "").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (!isDedicated
+        || Runtime.getRuntime().availableProcessors() < MIN_PROCESSORS_FOR_FULL_INLINING) {
+      options.addAll(LIMITED_INLINING_OPTIONS);
+    }
+    if (userOptions.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+      // On a small machine the JVM would choose the serial collector, whose pauses cause failovers.
+      options.add("-XX:+UseG1GC");
+    }
     if (userOptions.stream().noneMatch(HEAP_OPTION.asMatchPredicate())) {
-      long heapMib = Math.max(MIN_HEAP_MIB, (long) ((memoryMib - FIXED_OVERHEAD_MIB) * HEAP_SHARE));
+      long shareMib = (long) ((memoryMib - FIXED_OVERHEAD_MIB) * HEAP_SHARE);
+      long heapMib = Math.min(MAX_HEAP_MIB, Math.max(MIN_HEAP_MIB, shareMib));
       options.add("-Xmx" + heapMib + "m");
       if (isDedicated) {
-        options.add("-Xms" + Math.min(heapMib, MAX_INITIAL_HEAP_MIB) + "m");
+        // A heap that grows takes its page faults during the collector's pauses.
+        options.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
       }
     }
     return options;

@@ -13,11 +13,12 @@ class ServerJvmOptionsTest {
   @CsvSource({
     "256, -Xmx128m, -Xms128m",
     "1024, -Xmx576m, -Xms576m",
-    "16384, -Xmx12096m, -Xms4096m"
+    "16384, -Xmx12096m, -Xms12096m",
+    "262144, -Xmx31744m, -Xms31744m"
   })
   void sizesHeapFromMemory(long memoryMib, String maximum, String initial) {
     assertThat(ServerJvmOptions.chooseOptions(memoryMib, true, List.of()))
-        .contains(maximum, initial);
+        .contains(maximum, initial, "-XX:+AlwaysPreTouch", "-XX:+UseG1GC");
   }
 
   @Test
@@ -32,5 +33,23 @@ class ServerJvmOptionsTest {
   void leavesHeapToUserWhoSizesIt(String userOption) {
     assertThat(ServerJvmOptions.chooseOptions(16384, true, List.of(userOption)))
         .noneMatch(option -> option.startsWith("-Xm"));
+  }
+
+  @Test
+  void leavesCollectorToUserWhoChoosesOne() {
+    assertThat(ServerJvmOptions.chooseOptions(16384, true, List.of("-XX:+UseZGC")))
+        .doesNotContain("-XX:+UseG1GC");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "server, false",
+    "server --bind 127.0.0.1, false",
+    "server --bind=localhost, false",
+    "server --bind 0.0.0.0, true",
+    "server --bind=::, true"
+  })
+  void isDedicatedOnlyBeyondLoopback(String arguments, boolean expected) {
+    assertThat(ServerJvmOptions.isDedicated(List.of(arguments.split(" ")))).isEqualTo(expected);
   }
 }
