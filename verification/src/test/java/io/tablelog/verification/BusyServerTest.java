@@ -10,7 +10,6 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.StorageException;
 import io.tablelog.verification.CheckedTable.PreparedAppend;
 import io.tablelog.verification.SimulatedStorage.Request;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,8 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Latency bounds of a table whose server is busy, on virtual time. */
 class BusyServerTest extends ScenarioTest {
@@ -53,31 +50,21 @@ class BusyServerTest extends ScenarioTest {
     assertThat(stopStreams()).isLessThan(Duration.ofSeconds(2));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "x y", "5 -1", "999999 2000", "1 2 3"})
-  void ignoresAnInvalidYieldRequest(String content) {
-    storage
-        .objects
-        .putObject(StoredTable.PREFIX + "log_yield", content.getBytes(StandardCharsets.UTF_8))
-        .join();
-    startStreams();
-    loop.advanceTime(Duration.ofSeconds(5));
-    assertThat(stopStreams()).isLessThan(Duration.ofMillis(500));
-  }
-
   @Test
-  void pausesOnceForAWriterThatHasGone() {
+  void commitsEveryKindOfDirectRequestWithoutPausingTheServer() {
+    Cluster.Client client = cluster.startClient("direct", false);
+    storage.extraLatency =
+        request -> request.node().equals(client.node()) ? Duration.ofMillis(60) : Duration.ZERO;
+    CheckedTable direct = loop.awaitResult(CheckedTable.loadTable(cluster, client));
     startStreams();
-    String request = model.getSequence() + " " + Long.MAX_VALUE;
-    storage
-        .objects
-        .putObject(StoredTable.PREFIX + "log_yield", request.getBytes(StandardCharsets.UTF_8))
-        .join();
-    loop.advanceTime(Duration.ofSeconds(5));
-    assertThat(slowestCommit).isBetween(Duration.ofMillis(400), Duration.ofSeconds(3));
-    slowestCommit = Duration.ZERO;
-    loop.advanceTime(Duration.ofSeconds(15));
-    assertThat(stopStreams()).isLessThan(Duration.ofMillis(500));
+    assertThat(appendRow(direct, "direct").duplicate()).isFalse();
+    RewriteJob deletion =
+        prepareRewrite(direct, RewriteJob.Plan.createDeletion(RowFilter.matchTag("direct")));
+    Committed deleted = loop.awaitResult(deletion.commitBatch(createBatchId(), 0));
+    assertThat(deleted.duplicate()).isFalse();
+    assertThat(loop.awaitResult(client.runCleanup(NO_RETENTION)).oldestRetainedVersion())
+        .isGreaterThan(1);
+    assertThat(stopStreams()).isLessThan(Duration.ofMillis(400));
   }
 
   @Test

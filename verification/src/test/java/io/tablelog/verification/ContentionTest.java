@@ -101,9 +101,8 @@ class ContentionTest extends ScenarioTest {
     assertFailure(merge.commitBatch(BatchId.of("merge", 0), 0), CommitConflictException.class);
   }
 
-  /** Direct mode takes one log write per commit, so it gets a tenth of the periodic load. */
   @ParameterizedTest
-  @CsvSource({"2, 300", "0, 30"})
+  @CsvSource({"2, 300", "0, 30", "0, 300"})
   void commitsEveryAlignedAppendWithinItsInterval(int serverCount, int writerCount) {
     cluster.checkpointObjectCount = EngineSettings.createDefault().checkpointObjectCount();
     for (int index = 0; index < serverCount; index++) {

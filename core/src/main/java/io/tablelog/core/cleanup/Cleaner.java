@@ -7,11 +7,13 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.log.InboxSlots;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,6 +24,9 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 public final class Cleaner {
   private static final Duration VERSION_SWEEP_INTERVAL = Duration.ofSeconds(5);
+
+  /** Emptying a newer slot would be safe, but could delay a waiting writer. */
+  private static final Duration MIN_INBOX_SLOT_AGE = Duration.ofSeconds(10);
 
   /** A finished sweep of versions, and the full sweep of the same snapshot. */
   private record VersionSweep(Retention retention, FullSweep fullSweep) {}
@@ -177,10 +182,19 @@ public final class Cleaner {
   private CompletableFuture<Retention> finishSweep(VersionSweep sweep) {
     CompletableFuture<Void> fullSweep = completedFuture(null);
     if (context.options().fullSweep()) {
-      fullSweep = sweep.fullSweep().sweepAll();
+      fullSweep = sweep.fullSweep().sweepAll().thenCompose(unused -> sweepInbox());
     } else if (!sweep.retention().equals(initialRetention)) {
-      fullSweep = sweep.fullSweep().sweepIfDue();
+      fullSweep = sweep.fullSweep().sweepIfDue().thenCompose(unused -> sweepInbox());
     }
     return fullSweep.thenApply(unused -> sweep.retention());
+  }
+
+  /** A slot holds paths and statistics, which must not outlast the versions that have them. */
+  private CompletableFuture<Void> sweepInbox() {
+    if (context.options().dryRun()) {
+      return completedFuture(null);
+    }
+    Instant cutoff = context.scheduler().getWallTime().minus(MIN_INBOX_SLOT_AGE);
+    return InboxSlots.clearSlots(engine.getStore(), cutoff);
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -40,6 +42,8 @@ import java.util.function.Supplier;
  */
 public final class CommitLoop {
   private record Decided(PendingCommit pending, Answer answer) {}
+
+  private static final int PROBES_PER_INBOX_TIMEOUT = 6;
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -55,7 +59,8 @@ public final class CommitLoop {
   private final Reservations reservations;
   private final DelayedCommits delayed;
   private final Contention contention;
-  private final Yielding yielding;
+  private final InboxReader inboxReader;
+  private final InboxWriter inboxWriter;
   private final BurstGathering gathering;
   private boolean roundRunning;
 
@@ -87,15 +92,33 @@ public final class CommitLoop {
     this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
     this.delayed = new DelayedCommits(scheduler, loop, this::enqueueCommit);
     this.contention = new Contention(serverAddress, scheduler);
-    this.yielding = new Yielding(store, probe, scheduler, !serverAddress.isEmpty());
+    this.inboxReader =
+        new InboxReader(store, follower, contention, scheduler, loop, this::startCommit);
+    this.inboxWriter = new InboxWriter(store, scheduler);
     this.gathering = new BurstGathering(scheduler, loop);
   }
 
   /** Commits {@code request}. A storage failure or a cancellation leaves the outcome unknown. */
   public CompletableFuture<CommitResponse> submitCommit(
       CommitRequest request, RequestContext context) {
-    RequestValidator.validateRequest(request);
     PendingCommit pending = new PendingCommit(request, context);
+    startCommit(pending);
+    return pending.response;
+  }
+
+  /** Returns whether this loop is committing the requests of other processes. */
+  public boolean isPollingInbox() {
+    return inboxReader.isPolling();
+  }
+
+  /** Leaves the requests of other processes to another committer from now on. */
+  public void closeInbox() {
+    inboxReader.close();
+  }
+
+  private void startCommit(PendingCommit pending) {
+    CommitRequest request = pending.request;
+    RequestValidator.validateRequest(request);
     var unused = writer.verifyStore();
     // Staged lists are read only after the request has proved to be neither redirected nor
     // repeated.
@@ -103,13 +126,16 @@ public final class CommitLoop {
         LoadedCommit.isStaged(request) ? completedFuture(null) : preparer.loadFiles(pending);
     resumeAfter(
         loaded.thenCompose(ignored -> probe.openLog()), pending, () -> admitCommit(pending, false));
-    return pending.response;
   }
 
   /** Answers the request if durable state suffices; otherwise prepares it, and then queues it. */
   private void admitCommit(PendingCommit pending, boolean historyChecked) {
     pending.context.checkCancellation();
     TableState state = follower.getState();
+    inboxWriter.resumeCopy(pending);
+    if (resolveByReceipt(pending, state)) {
+      return;
+    }
     batches.advanceTo(state);
     List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
     Optional<BatchRecord> original = batches.findCommitted(keys, pending.batchLookups);
@@ -135,6 +161,20 @@ public final class CommitLoop {
     } else {
       enqueueCommit(pending);
     }
+  }
+
+  /** Returns false if no copy of the request has landed up to {@code state}, and it may land. */
+  private boolean resolveByReceipt(PendingCommit pending, TableState state) {
+    Decision decision = pending.checkReceipt(log, state.getSequence());
+    if (decision instanceof Answer answer) {
+      deliverAnswer(pending, answer, state);
+    } else if (decision == Postponed.LEFT_TO_WRITER) {
+      dropCommit(pending, state);
+    } else if (decision != null) {
+      InboxCopy copy = requireNonNull(pending.inboxCopy);
+      prepareCommit(pending, () -> copy.searchLog(log, state.getSequence()), false);
+    }
+    return decision != null;
   }
 
   private static boolean hasRefusal(PendingCommit pending) {
@@ -177,14 +217,9 @@ public final class CommitLoop {
     if (queue.isEmpty()) {
       roundRunning = false;
       contention.recordIdle();
-      yielding.recordIdle();
       return;
     }
-    Optional<CompletableFuture<Void>> pause =
-        yielding.startPause(follower.getState().getSequence());
-    if (pause.isPresent()) {
-      continueRound(pause.get(), List.of(), unused -> runRound());
-    } else if (contention.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
+    if (contention.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
       Duration backoff = contention.drawBackoff();
       CompletableFuture<Void> waited =
           backoff.isZero() ? completedFuture(null) : scheduler.completeAfter(backoff);
@@ -207,6 +242,11 @@ public final class CommitLoop {
     CompletableFuture<LogFile> creation;
     String attemptId = scheduler.createUniqueId() + scheduler.createUniqueId();
     long startNanos = scheduler.getNanoTime();
+    LogFile headFile = log.findCached(state.getSequence());
+    LogObject head = headFile == null ? LogObject.getDefaultInstance() : headFile.body();
+    if (contention.defersToWriter(head)) {
+      leaveInbox(state);
+    }
     try {
       Round round =
           new Round(state, scheduler.getWallTime().toEpochMilli(), batches, reservations, log);
@@ -215,7 +255,12 @@ public final class CommitLoop {
         loop.execute(this::startRound);
         return;
       }
-      LogObject object = round.buildObject(attemptId, contention.getServerAddress());
+      if (delegateRound(round, state, head)) {
+        waitForReceipts(head, decided);
+        return;
+      }
+      LogObject object =
+          round.buildObject(attemptId, contention.getServerAddress(), inboxReader.createOffer());
       LogWriter.Attempt attempt = writer.createLogFile(object);
       follower.prepareLogFile(attempt.proposed());
       creation = attempt.winner();
@@ -223,6 +268,41 @@ public final class CommitLoop {
       creation = CompletableFuture.failedFuture(failure);
     }
     continueRound(creation, decided, file -> finishRound(file, attemptId, startNanos, decided));
+  }
+
+  /** Drops the requests of other processes, whose slots the new committer reads. */
+  private void leaveInbox(TableState state) {
+    inboxReader.stopPolling();
+    Predicate<PendingCommit> isFromInbox = pending -> pending.inboxRequest != null;
+    queue.stream().filter(isFromInbox).forEach(pending -> dropCommit(pending, state));
+    queue.removeIf(isFromInbox);
+  }
+
+  /**
+   * Stores the round's requests if the writer of {@code head} may commit them, and returns whether
+   * to wait for it. A server has yet to notice them unless it has made an offer.
+   */
+  private boolean delegateRound(Round round, TableState state, LogObject head) {
+    boolean acceptsOffer = contention.acceptsOffer(head);
+    if (!acceptsOffer && !contention.isStarvedByServer()) {
+      return false;
+    }
+    boolean expectsReceipts =
+        inboxWriter.storeCommits(
+            round.getLocalCommits(), state, head.getInboxOffer(), contention.getInboxTimeout(head));
+    return acceptsOffer && expectsReceipts;
+  }
+
+  /** Refusals are not logged, so the next round decides the requests again at the new head. */
+  private void waitForReceipts(LogObject head, List<Decided> decided) {
+    discardRound(head.getSequence() + 1, decided);
+    Duration delay = contention.getInboxTimeout(head).dividedBy(PROBES_PER_INBOX_TIMEOUT);
+    continueRound(scheduler.completeAfter(delay), List.of(), unused -> startRound());
+  }
+
+  private void discardRound(long sequence, List<Decided> decided) {
+    reservations.recordLoss(sequence);
+    requeueCommits(decided.stream().map(Decided::pending).toList());
   }
 
   /** Decides queued requests, and adds those whose answers await the object to {@code decided}. */
@@ -234,8 +314,11 @@ public final class CommitLoop {
       while (!queue.isEmpty() && !round.isFull()) {
         PendingCommit pending = queue.element();
         if (pending.context.isCancelled()) {
-          deliverAnswer(
-              queue.remove(), new Decision.Invalid(ServiceException.createCancellation()), state);
+          dropCommit(queue.remove(), state);
+          continue;
+        }
+        if (resolveByReceipt(pending, state)) {
+          queue.remove();
           continue;
         }
         if (contention.shouldRedirect(pending.request, state.position())) {
@@ -253,6 +336,8 @@ public final class CommitLoop {
           delayed.delayCommit(pending, delay.reservedTime());
         } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
           deferred.add(pending);
+        } else if (decision == Postponed.LEFT_TO_WRITER) {
+          dropCommit(pending, state);
         } else {
           admitAgain(pending);
         }
@@ -291,8 +376,9 @@ public final class CommitLoop {
     follower.applyLogFile(file);
     if (file.body().getAttemptId().equals(attemptId)) {
       contention.recordWin(file.getSequence());
-      yielding.recordWin(contention.getAttemptTime());
+      inboxReader.recordWin(file.body().getInboxOffer());
       probe.recordConfirmation(startNanos);
+      decided.forEach(one -> inboxWriter.suspendCopy(one.pending(), one.answer()));
       scheduler.execute(
           () -> {
             creationListener.run();
@@ -302,9 +388,7 @@ public final class CommitLoop {
           });
     } else {
       contention.recordLoss(file);
-      reservations.recordLoss(file.getSequence());
-      yielding.recordLoss(file, contention.getAttemptTime());
-      requeueCommits(decided.stream().map(Decided::pending).toList());
+      discardRound(file.getSequence(), decided);
     }
     startRound();
   }
@@ -342,7 +426,12 @@ public final class CommitLoop {
     deliverAnswer(pending, new Decision.Response(response), state);
   }
 
+  private void dropCommit(PendingCommit pending, TableState state) {
+    deliverAnswer(pending, new Decision.Invalid(ServiceException.createCancellation()), state);
+  }
+
   private void deliverAnswer(PendingCommit pending, Answer answer, TableState state) {
+    inboxWriter.suspendCopy(pending, answer);
     scheduler.execute(() -> answer.deliverAnswer(pending.response, state.getVersion()));
   }
 }

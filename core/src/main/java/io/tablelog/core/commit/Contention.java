@@ -1,6 +1,8 @@
 package io.tablelog.core.commit;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import io.tablelog.core.format.LogObject;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Scheduler;
@@ -9,7 +11,7 @@ import java.time.Duration;
 
 /**
  * Decides how one writer behaves toward other writers of the same log: when to probe first, to back
- * off or to redirect. None of it affects correctness. Not thread-safe.
+ * off, to redirect or to use the inbox. None of it affects correctness. Not thread-safe.
  */
 final class Contention {
   private static final Duration BACKOFF_PER_LOSS = Duration.ofMillis(25);
@@ -31,6 +33,15 @@ final class Contention {
 
   private static final int ATTEMPT_TIME_SMOOTHING = 8;
 
+  /** After a single loss, another attempt is quicker and cheaper than the inbox. */
+  private static final int LOSSES_BEFORE_INBOX = 2;
+
+  /** A write of a slot, two polls, two log objects and a probe take about this many attempts. */
+  private static final int ATTEMPTS_PER_INBOX_TIMEOUT = 7;
+
+  private static final long MIN_INBOX_ATTEMPT_TIME_MS = 5;
+  private static final long MAX_INBOX_ATTEMPT_TIME_MS = 300;
+
   private final String serverAddress;
   private final Scheduler scheduler;
 
@@ -39,6 +50,7 @@ final class Contention {
   private boolean lostToServer;
   private long contendedUntilNanos;
   private long attemptNanos;
+  private long lossNanos;
 
   Contention(String serverAddress, Scheduler scheduler) {
     this.serverAddress = serverAddress;
@@ -48,6 +60,10 @@ final class Contention {
 
   String getServerAddress() {
     return serverAddress;
+  }
+
+  boolean isServer() {
+    return !serverAddress.isEmpty();
   }
 
   /** Returns the moving average of the time that an attempt takes, or zero before the first. */
@@ -70,6 +86,7 @@ final class Contention {
   }
 
   void recordLoss(LogFile winner) {
+    lossNanos = scheduler.getNanoTime();
     lostToServer = !winner.body().getWriterAddress().isEmpty();
     consecutiveLossCount = Math.min(consecutiveLossCount + 1, MAXIMUM_COUNTED_LOSSES);
     contendedUntilNanos = scheduler.getNanoTime() + CONTENDED_PERIOD.toNanos();
@@ -90,7 +107,7 @@ final class Contention {
 
   /**
    * Returns the delay before the next attempt. A server holds many commits, and never waits. A
-   * writer that lost to a server waits little, so that it does not miss the server's pause.
+   * writer that lost to a server waits little, so that it soon finds its receipt.
    */
   Duration drawBackoff() {
     if (!serverAddress.isEmpty() || consecutiveLossCount <= LOSSES_WITHOUT_BACKOFF) {
@@ -99,6 +116,51 @@ final class Contention {
     Duration limit =
         BACKOFF_PER_LOSS.multipliedBy((long) consecutiveLossCount - LOSSES_WITHOUT_BACKOFF);
     return scheduler.drawJitter(lostToServer ? Comparators.min(limit, getAttemptTime()) : limit);
+  }
+
+  /** Returns whether this direct writer should offer to commit for those that it loses to. */
+  boolean hasDirectCompetitors() {
+    return !isServer() && !lostToServer && consecutiveLossCount >= LOSSES_BEFORE_INBOX;
+  }
+
+  /** Returns whether a server starts its objects before this writer has read the previous ones. */
+  boolean isStarvedByServer() {
+    return lostToServer && consecutiveLossCount >= LOSSES_BEFORE_INBOX;
+  }
+
+  /**
+   * Returns whether the inbox is left to the writer of {@code head}. A server never defers to a
+   * direct writer, so clients that fell back cannot delay its return.
+   */
+  boolean defersToWriter(LogObject head) {
+    boolean isFromServer = !head.getWriterAddress().isEmpty();
+    return head.getSequence() != wonSequence
+        && (isServer()
+            ? isFromServer && head.hasInboxOffer()
+            : isFromServer || head.hasInboxOffer());
+  }
+
+  /** Returns whether to wait for the writer of {@code head}. A loss needs no synchronized clock. */
+  boolean acceptsOffer(LogObject head) {
+    if (!head.hasInboxOffer() || !defersToWriter(head)) {
+      return false;
+    }
+    Duration timeout = getInboxTimeout(head);
+    return Math.abs(scheduler.getWallTime().toEpochMilli() - head.getTimestampMs())
+            < timeout.toMillis()
+        || (consecutiveLossCount > 0 && scheduler.getNanoTime() - lossNanos < timeout.toNanos());
+  }
+
+  /** Returns the time within which the writer of {@code head} should log a stored request. */
+  Duration getInboxTimeout(LogObject head) {
+    long attemptTimeMs =
+        head.hasInboxOffer()
+            ? head.getInboxOffer().getAttemptTimeMs()
+            : getAttemptTime().toMillis();
+    return Duration.ofMillis(
+        ATTEMPTS_PER_INBOX_TIMEOUT
+            * Longs.constrainToRange(
+                attemptTimeMs, MIN_INBOX_ATTEMPT_TIME_MS, MAX_INBOX_ATTEMPT_TIME_MS));
   }
 
   /** Returns whether {@code request} should go to the server that wrote the last object. */

@@ -3,6 +3,7 @@ package io.tablelog.core.commit;
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
@@ -16,7 +17,9 @@ sealed interface Decision {
     /** It needs work outside the loop. */
     NEEDS_PREPARATION,
     /** It does not fit in this round's object, or can be checked only once that exists. */
-    NEEDS_NEXT_ROUND
+    NEEDS_NEXT_ROUND,
+    /** It comes from the inbox, and that copy can no longer land. */
+    LEFT_TO_WRITER
   }
 
   /** A reservation covers the request, for at most {@code reservedTime} more. */
@@ -55,6 +58,14 @@ sealed interface Decision {
 
   static Response acceptCommit(long version) {
     return new Response(wrapAccepted(Accepted.newBuilder().setVersion(version)));
+  }
+
+  static Response answerReceipt(InboxReceipt receipt) {
+    return new Response(
+        wrapAccepted(
+            Accepted.newBuilder()
+                .setVersion(receipt.getVersion())
+                .setLeaseId(receipt.getLeaseId())));
   }
 
   static Response refuseCommit(Refusal refusal) {

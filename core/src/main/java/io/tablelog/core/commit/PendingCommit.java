@@ -1,9 +1,12 @@
 package io.tablelog.core.commit;
 
 import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.state.BatchScopes;
 import java.util.List;
@@ -32,10 +35,55 @@ final class PendingCommit {
 
   Wait wait = Wait.NOT_STARTED;
 
-  PendingCommit(CommitRequest request, RequestContext context) {
+  /** The stored form of another writer's request, or null if this process has the caller. */
+  final @Nullable InboxRequest inboxRequest;
 
+  /** Null unless the request is in the inbox. */
+  @Nullable InboxCopy inboxCopy;
+
+  /** How often this process has stored the request in the inbox. */
+  int storeCount;
+
+  long storedNanos;
+
+  PendingCommit(CommitRequest request, RequestContext context) {
     this.request = request;
     this.context = context;
+    this.inboxRequest = null;
+  }
+
+  /** The writer of {@code stored} reads only the log, so it sees no redirect or in-memory hold. */
+  PendingCommit(InboxRequest stored, long baseSequence) {
+    CommitRequest.Builder adapted = stored.getRequest().toBuilder().clearAcceptsRedirect();
+    if (adapted.hasHold()) {
+      adapted.getHoldBuilder().setIsLogged(true);
+    }
+    this.request = adapted.build();
+    this.context = RequestContext.NONE;
+    this.inboxRequest = stored;
+    this.inboxCopy = new InboxCopy(stored.getId(), baseSequence);
+  }
+
+  /**
+   * Returns the decision that follows from the request's receipt up to {@code headSequence}, or
+   * null if the request has yet to be decided.
+   */
+  @Nullable Decision checkReceipt(LogReader log, long headSequence) {
+    if (inboxCopy == null) {
+      return null;
+    }
+    if (!inboxCopy.searchCache(log, headSequence)) {
+      return Decision.Postponed.NEEDS_PREPARATION;
+    }
+    if (inboxRequest != null) {
+      return inboxCopy.mayLandAfter(headSequence) ? null : Decision.Postponed.LEFT_TO_WRITER;
+    }
+    InboxReceipt receipt = inboxCopy.findReceipt();
+    if (receipt != null && receipt.getIsRefused()) {
+      inboxCopy = null;
+      return null;
+    }
+    return receipt == null ? null : Decision.answerReceipt(receipt);
   }
 
   /**

@@ -9,6 +9,9 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.InboxOffer;
+import io.tablelog.core.format.InboxReceipt;
+import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.RenewLease;
@@ -22,6 +25,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.message.HoldResponse;
+import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseHolders;
@@ -32,6 +36,7 @@ import io.tablelog.core.state.TableVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +66,8 @@ final class Round {
   private final List<Entry> entries = new ArrayList<>();
   // Keyed by the encoded BatchKey, as in BatchTracker.
   private final Map<ByteString, BatchRecord> acceptedBatches = new HashMap<>();
+  private final Map<Long, InboxReceipt> receipts = new LinkedHashMap<>();
+  private final List<PendingCommit> localCommits = new ArrayList<>();
   private int byteCount;
 
   Round(
@@ -89,8 +96,14 @@ final class Round {
     return byteCount >= FULL_BYTE_COUNT;
   }
 
-  LogObject buildObject(String attemptId, String writerAddress) {
+  /** Returns the requests that added records, except those that came from the inbox. */
+  List<PendingCommit> getLocalCommits() {
+    return localCommits;
+  }
+
+  LogObject buildObject(String attemptId, String writerAddress, Optional<InboxOffer> offer) {
     LogObject.Builder object = transition.describeState(LogObject.newBuilder());
+    offer.ifPresent(object::setInboxOffer);
     return object
         .setTimeReversalSequence(
             object.getTimestampMs() < state.position().timestampMs()
@@ -100,11 +113,53 @@ final class Round {
         .setPreviousChecksum(state.position().checksum())
         .setWriterAddress(writerAddress)
         .addAllRecords(records)
+        .addAllInboxReceipts(receipts.values())
         .build();
   }
 
   /** Decides a request, and adds its record to the object if it is accepted. */
   Decision decideCommit(PendingCommit pending) {
+    if (pending.inboxRequest != null && !meetsConditions(pending.inboxRequest)) {
+      return Postponed.LEFT_TO_WRITER;
+    }
+    // A writer that has become the committer may read its own request from the inbox.
+    if (pending.inboxCopy != null && receipts.containsKey(pending.inboxCopy.getRequestId())) {
+      return Postponed.NEEDS_NEXT_ROUND;
+    }
+    int recordCount = records.size();
+    Decision decision = checkAndAccept(pending);
+    if (records.size() > recordCount) {
+      if (pending.inboxCopy != null) {
+        addReceipt(pending.inboxCopy.getRequestId(), decision);
+      }
+      if (pending.inboxRequest == null) {
+        localCommits.add(pending);
+      }
+    }
+    return decision;
+  }
+
+  private boolean meetsConditions(InboxRequest stored) {
+    Lease renewed =
+        transition.findLease(stored.getRequest().getRecord().getRenewLease().getLeaseId());
+    return stored.getDefinitionVersion() == transition.getHeader().getDefinitionVersion()
+        && (renewed == null || renewed.getRenewalCount() == stored.getRenewalCount());
+  }
+
+  private void addReceipt(long requestId, Decision decision) {
+    InboxReceipt.Builder receipt =
+        InboxReceipt.newBuilder()
+            .setRequestId(requestId)
+            .setVersion(transition.getHeader().getVersion());
+    if (decision instanceof Decision.AcceptedControlRecord accepted) {
+      receipt.setLeaseId(accepted.leaseId());
+    } else if (decision instanceof Decision.Response answer) {
+      receipt.setIsRefused(answer.response().hasRefusal());
+    }
+    receipts.put(requestId, receipt.build());
+  }
+
+  private Decision checkAndAccept(PendingCommit pending) {
     LoadedCommit commit = pending.loaded;
     if (commit == null) {
       return Postponed.NEEDS_PREPARATION;

@@ -65,7 +65,7 @@ public final class EnginePool implements TableService {
       evictionTimer = null;
     }
     List<CompletableFuture<Void>> checkpoints =
-        engines.values().stream().map(TableEngine::awaitCheckpoint).toList();
+        engines.values().stream().map(TableEngine::shutDown).toList();
     engines.clear();
     return Futures.collectResults(checkpoints).thenRun(() -> {});
   }

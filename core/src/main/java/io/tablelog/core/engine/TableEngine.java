@@ -232,8 +232,15 @@ public final class TableEngine implements TableBackend {
     return log;
   }
 
+  /** Stops committing for other processes, and waits for the running checkpoint. */
+  CompletableFuture<Void> shutDown() {
+    commitLoop.closeInbox();
+    return awaitCheckpoint();
+  }
+
   boolean isIdleFor(Duration timeout) {
     return pendingCount.get() == 0
+        && !commitLoop.isPollingInbox()
         && awaitCheckpoint().isDone()
         && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
   }

@@ -146,10 +146,18 @@ public final class HeadProbe {
       windowSize = chooseWindowSize(startNanos);
     }
     Futures.observeOutcome(
-        Futures.callOperation(
-            () -> mayMissGap() ? follower.catchUpBeyondGaps() : follower.catchUp(windowSize)),
+        Futures.callOperation(() -> sendProbe(windowSize)),
         unused -> finishProbe(probeNumber, startNanos, null),
         failure -> finishProbe(probeNumber, startNanos, failure));
+  }
+
+  private CompletableFuture<Void> sendProbe(int windowSize) {
+    if (mayMissGap()) {
+      return follower.catchUpBeyondGaps();
+    }
+    return windowSize < MAXIMUM_WINDOW_SIZE
+        ? follower.catchUp(windowSize)
+        : follower.catchUpFromHint();
   }
 
   /** On a table that is being written, the next object often exists, so probe past it at once. */

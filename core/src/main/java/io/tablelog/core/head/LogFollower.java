@@ -139,6 +139,30 @@ public final class LogFollower {
         .thenCompose(this::advanceTo);
   }
 
+  /** Like {@link #catchUp}, but reads a long backlog from packs instead of probing each object. */
+  CompletableFuture<Void> catchUpFromHint() {
+    return LogHint.readHint(store)
+        .thenCompose(this::skipToHint)
+        .thenCompose(sequence -> LogSearch.findHead(log, sequence, INITIAL_WINDOW_SIZE))
+        .thenCompose(this::advanceTo);
+  }
+
+  /** Returns the newer of the state's sequence and the hinted one, if that object exists. */
+  private CompletableFuture<Long> skipToHint(long hintedSequence) {
+    long knownSequence = getState().getSequence();
+    if (hintedSequence <= knownSequence) {
+      return completedFuture(knownSequence);
+    }
+    return log.findFile(hintedSequence)
+        .thenApply(
+            hinted -> {
+              if (hinted.isPresent() && hintedSequence - knownSequence < RELOAD_OBJECT_COUNT) {
+                log.prefetchPacks(knownSequence + 1, hintedSequence);
+              }
+              return hinted.isPresent() ? hintedSequence : knownSequence;
+            });
+  }
+
   /**
    * Like {@link #catchUp}, but does not take a lost object for the head. Loads the table if
    * necessary.

@@ -1,0 +1,186 @@
+package io.tablelog.core.commit;
+
+import com.google.common.collect.Comparators;
+import io.tablelog.core.format.InboxOffer;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.log.InboxSlots;
+import io.tablelog.core.message.InboxRequest;
+import io.tablelog.core.message.InboxSlot;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Polls the inbox while this process commits for other writers. The number of slots follows the
+ * load, and polling ends when they stay unchanged. Confined to the loop's executor.
+ */
+final class InboxReader {
+  /** Writers choose slots at random, so spare ones keep them from overwriting each other. */
+  private static final int SLOTS_PER_WRITER = 12;
+
+  /** The number of recent polls whose load sets the slot count of an offer. */
+  private static final int OFFER_POLL_COUNT = 5;
+
+  /** The same for a poll. It is larger, because a writer may act on an earlier offer. */
+  private static final int HISTORY_POLL_COUNT = 10;
+
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(60);
+
+  /** A busy server that is not polling reads slot 0 once for this many objects. */
+  private static final int OBJECTS_PER_CHECK = 8;
+
+  private final ObjectStore store;
+  private final LogFollower follower;
+  private final Contention contention;
+  private final Scheduler scheduler;
+  private final Executor loop;
+  private final Consumer<PendingCommit> startCommit;
+
+  /** The slot count that each recent poll called for, newest first. */
+  private final Deque<Integer> slotCounts = new ArrayDeque<>();
+
+  private final long[] writeIds = new long[InboxSlots.MAX_SLOT_COUNT];
+  private final Set<Long> runningRequestIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean polling;
+  private volatile boolean closed;
+  private long winCount;
+  private long checkNanos;
+
+  InboxReader(
+      ObjectStore store,
+      LogFollower follower,
+      Contention contention,
+      Scheduler scheduler,
+      Executor loop,
+      Consumer<PendingCommit> startCommit) {
+    this.store = store;
+    this.follower = follower;
+    this.contention = contention;
+    this.scheduler = scheduler;
+    this.loop = loop;
+    this.startCommit = startCommit;
+    this.checkNanos = scheduler.getNanoTime();
+  }
+
+  /** Thread-safe. */
+  boolean isPolling() {
+    return polling;
+  }
+
+  /** Ends polling permanently. Thread-safe. */
+  void close() {
+    closed = true;
+  }
+
+  /** Ends polling, because another process commits for the waiting writers. */
+  void stopPolling() {
+    slotCounts.clear();
+  }
+
+  /** Returns the offer for the next log object, if other writers seem to be waiting. */
+  Optional<InboxOffer> createOffer() {
+    int slotCount = getSlotCount(OFFER_POLL_COUNT);
+    if (slotCount == 0 && contention.hasDirectCompetitors()) {
+      slotCount = 2 * SLOTS_PER_WRITER;
+    }
+    return slotCount == 0 || closed
+        ? Optional.empty()
+        : Optional.of(
+            InboxOffer.newBuilder()
+                .setSlotCount(slotCount)
+                .setAttemptTimeMs(contention.getAttemptTime().toMillis())
+                .build());
+  }
+
+  /** Records that this process has created an object with {@code offer}, which may be empty. */
+  void recordWin(InboxOffer offer) {
+    if (offer.getSlotCount() > getSlotCount(OFFER_POLL_COUNT)) {
+      addSlotCount(offer.getSlotCount());
+    }
+    int minSlotCount = contention.isServer() && advanceCheckInterval() ? 1 : 0;
+    if (!polling) {
+      pollSlots(minSlotCount);
+    }
+  }
+
+  /** A server that spends under half of its time writing leaves gaps, and needs no check. */
+  private boolean advanceCheckInterval() {
+    if (++winCount % OBJECTS_PER_CHECK != 0) {
+      return false;
+    }
+    long elapsedNanos = scheduler.getNanoTime() - checkNanos;
+    checkNanos += elapsedNanos;
+    return elapsedNanos < contention.getAttemptTime().toNanos() * 2 * OBJECTS_PER_CHECK;
+  }
+
+  private void pollSlots(int minSlotCount) {
+    int slotCount = Math.max(minSlotCount, getSlotCount(HISTORY_POLL_COUNT));
+    polling = slotCount > 0 && !closed;
+    if (polling) {
+      var unused =
+          Futures.collectResults(
+                  IntStream.range(0, slotCount)
+                      .mapToObj(index -> InboxSlots.readSlot(store, index))
+                      .map(read -> read.exceptionally(failure -> Optional.empty()))
+                      .toList())
+              .thenAcceptAsync(this::finishPoll, loop);
+    }
+  }
+
+  private void finishPoll(List<Optional<InboxSlot>> slots) {
+    int writerCount = 0;
+    for (int index = 0; index < slots.size() && !closed; index++) {
+      InboxSlot slot = slots.get(index).filter(this::isCurrent).orElse(null);
+      if (slot != null && slot.getWriteId() != writeIds[index]) {
+        writeIds[index] = slot.getWriteId();
+        writerCount++;
+        slot.getRequestsList().forEach(request -> startRequest(request, slot.getBaseSequence()));
+      }
+    }
+    addSlotCount(Math.min(InboxSlots.MAX_SLOT_COUNT, writerCount * SLOTS_PER_WRITER));
+    scheduler.scheduleTask(
+        Comparators.min(contention.getAttemptTime(), MAX_POLL_DELAY),
+        () -> loop.execute(() -> pollSlots(0)));
+  }
+
+  private boolean isCurrent(InboxSlot slot) {
+    long objectCount = follower.getState().getSequence() - slot.getBaseSequence();
+    return objectCount >= 0 && objectCount < InboxCopy.LIFETIME_OBJECT_COUNT;
+  }
+
+  /** The answer is discarded, because the request's writer derives it from the log. */
+  private void startRequest(InboxRequest request, long baseSequence) {
+    if (runningRequestIds.add(request.getId())) {
+      PendingCommit pending = new PendingCommit(request, baseSequence);
+      var unused =
+          pending.response.whenComplete(
+              (response, failure) -> runningRequestIds.remove(request.getId()));
+      try {
+        startCommit.accept(pending);
+      } catch (RuntimeException malformed) {
+        pending.response.completeExceptionally(malformed);
+      }
+    }
+  }
+
+  private void addSlotCount(int slotCount) {
+    slotCounts.addFirst(slotCount);
+    if (slotCounts.size() > HISTORY_POLL_COUNT) {
+      slotCounts.removeLast();
+    }
+  }
+
+  private int getSlotCount(int pollCount) {
+    return slotCounts.stream().limit(pollCount).reduce(0, Math::max);
+  }
+}

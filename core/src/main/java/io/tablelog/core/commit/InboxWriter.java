@@ -1,0 +1,99 @@
+package io.tablelog.core.commit;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.tablelog.core.format.InboxOffer;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.log.InboxSlots;
+import io.tablelog.core.message.InboxRequest;
+import io.tablelog.core.message.InboxSlot;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+
+/** Stores this process's requests in the inbox. Confined to the loop's executor. */
+final class InboxWriter {
+  /** A committer that has ignored this many copies of a request may be unable to commit it. */
+  private static final int MAX_IGNORED_COPY_COUNT = 4;
+
+  private static final int MAX_SUSPENDED_COPY_COUNT = 4096;
+
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final Cache<HashCode, InboxCopy> suspendedCopies =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_SUSPENDED_COPY_COUNT).build();
+
+  InboxWriter(ObjectStore store, Scheduler scheduler) {
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Writes {@code commits} to a random slot of {@code offer}, unless all were stored within {@code
+   * timeout}. Returns false if the caller should also try to write the log itself.
+   *
+   * @param commits requests that add records to {@code state}. Any later refusal of such a request
+   *     is irreversible under the conditions of its {@link InboxRequest}.
+   */
+  boolean storeCommits(
+      List<PendingCommit> commits, TableState state, InboxOffer offer, Duration timeout) {
+    long nowNanos = scheduler.getNanoTime();
+    if (commits.stream()
+        .allMatch(one -> one.storeCount > 0 && nowNanos - one.storedNanos < timeout.toNanos())) {
+      return true;
+    }
+    InboxSlot.Builder slot =
+        InboxSlot.newBuilder()
+            .setWriteId(scheduler.nextRandomLong())
+            .setBaseSequence(state.getSequence());
+    for (PendingCommit pending : commits) {
+      if (pending.inboxCopy == null) {
+        pending.inboxCopy = new InboxCopy(scheduler.nextRandomLong(), state.getSequence());
+      }
+      pending.inboxCopy.restartLifetime(state.getSequence());
+      pending.storedNanos = nowNanos;
+      pending.storeCount++;
+      slot.addRequests(describeRequest(pending, state).setId(pending.inboxCopy.getRequestId()));
+    }
+    int index = Math.floorMod(scheduler.nextRandomLong(), Math.max(1, offer.getSlotCount()));
+    // A failed write is repeated after the timeout, like an overwritten one.
+    var unused = InboxSlots.writeSlot(store, index, slot.build());
+    return commits.stream().allMatch(pending -> pending.storeCount <= MAX_IGNORED_COPY_COUNT);
+  }
+
+  /**
+   * Keeps the copy of a request if {@code answer} tells its caller to send it again. If the copy
+   * lands meanwhile, the caller would otherwise be told that its own commit is a duplicate.
+   */
+  void suspendCopy(PendingCommit pending, Decision.Answer answer) {
+    if (pending.inboxCopy != null
+        && pending.inboxRequest == null
+        && answer instanceof Decision.Response retry
+        && retry.response().hasRetryAfterMs()) {
+      suspendedCopies.put(hashRecord(pending), pending.inboxCopy);
+    }
+  }
+
+  /** Gives {@code pending} the copy that {@link #suspendCopy} kept for its record, if any. */
+  void resumeCopy(PendingCommit pending) {
+    if (pending.inboxCopy == null && suspendedCopies.size() > 0) {
+      pending.inboxCopy = suspendedCopies.asMap().remove(hashRecord(pending));
+    }
+  }
+
+  private static HashCode hashRecord(PendingCommit pending) {
+    return Hashing.sha256().hashBytes(pending.request.getRecord().toByteArray());
+  }
+
+  private static InboxRequest.Builder describeRequest(PendingCommit pending, TableState state) {
+    Lease renewed = state.getLeases().get(pending.request.getRecord().getRenewLease().getLeaseId());
+    return InboxRequest.newBuilder()
+        .setRequest(pending.request)
+        .setDefinitionVersion(state.getHeader().getDefinitionVersion())
+        .setRenewalCount(renewed == null ? 0 : renewed.getRenewalCount());
+  }
+}

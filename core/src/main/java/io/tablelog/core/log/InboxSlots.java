@@ -1,0 +1,78 @@
+package io.tablelog.core.log;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tablelog.core.message.InboxSlot;
+import io.tablelog.core.runtime.Listings;
+import io.tablelog.storage.ObjectStore;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The numbered objects through which writers pass requests to the process that is writing the log.
+ * A slot may be overwritten, damaged or deleted at any time. Its stored form is the checksum of the
+ * body, and the body.
+ */
+public final class InboxSlots {
+  /** Under the log's prefix, so that one storage permission covers both. */
+  private static final String PREFIX = "log/inbox/";
+
+  public static final int MAX_SLOT_COUNT = 128;
+
+  /** Above the size of a full log object, which bounds the requests in one slot. */
+  private static final int MAX_BYTE_COUNT = 8 << 20;
+
+  private InboxSlots() {}
+
+  /** Returns the content of slot {@code index}, or empty if it is missing or malformed. */
+  public static CompletableFuture<Optional<InboxSlot>> readSlot(ObjectStore store, int index) {
+    return store
+        .getObject(PREFIX + index)
+        .thenApply(stored -> stored.flatMap(object -> decodeSlot(object.bytes())));
+  }
+
+  /** Replaces the content of slot {@code index}. */
+  public static CompletableFuture<Void> writeSlot(ObjectStore store, int index, InboxSlot slot) {
+    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + slot.getSerializedSize());
+    buffer.put(Long.BYTES, slot.toByteArray()).putLong(computeChecksum(buffer.array()));
+    return store.putObject(PREFIX + index, buffer.array());
+  }
+
+  /**
+   * Empties the slots that were last written before {@code cutoff}. It overwrites them, because no
+   * process needs the permission to delete under the log's prefix.
+   */
+  public static CompletableFuture<Void> clearSlots(ObjectStore store, Instant cutoff) {
+    return Listings.visitRangeAsync(
+        store,
+        PREFIX,
+        "",
+        null,
+        slots ->
+            CompletableFuture.allOf(
+                slots.stream()
+                    .filter(slot -> slot.byteCount() > 0 && slot.lastModified().isBefore(cutoff))
+                    .map(slot -> store.putObject(slot.key(), new byte[0]))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private static Optional<InboxSlot> decodeSlot(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    if (bytes.length < Long.BYTES
+        || bytes.length > MAX_BYTE_COUNT
+        || buffer.getLong() != computeChecksum(bytes)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(InboxSlot.parseFrom(buffer));
+    } catch (InvalidProtocolBufferException malformed) {
+      return Optional.empty();
+    }
+  }
+
+  private static long computeChecksum(byte[] bytes) {
+    return Hashing.murmur3_128().hashBytes(bytes, Long.BYTES, bytes.length - Long.BYTES).asLong();
+  }
+}
