@@ -28,7 +28,7 @@ Leaving the lineage out of the identity fails in the index. An entry that number
 
 ## Assigning ids
 
-The plan was that every reader applies an entry's assignment. There are seven readers of file sets, and one that forgot would be silently wrong. Instead the committer rewrites inline lists,
+The plan was that every reader applies an entry's assignment. Many classes read file sets, and one that forgot would be silently wrong. Instead the committer rewrites inline lists,
 which are small, and a staged part's reference carries an edit that the one function for loading parts applies. Skipped indexes went into the same edit, so an inline file
 supersedes a staged one with no change to cleanup, the change feed, conflict checks or the export.
 
@@ -55,7 +55,7 @@ A removal does not show whether another file still uses the object.
 | Scan the oldest retained version | Exact, but on 5 million files every pass would load a week-old checkpoint. |
 
 The last two are combined: a pass scans a version of up to 200,000 files, and leaves a larger table's vectors to the full sweep. That limit is a judgment, not a measurement.
-A vector holds positions and no values, so the delay erases nothing later.
+A vector holds positions and no values, so the delay does not postpone erasure.
 
 ## Checks
 
