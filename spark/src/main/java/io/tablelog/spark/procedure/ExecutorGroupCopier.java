@@ -12,6 +12,7 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.util.Utils;
 
 /** Copies each group of a compaction in a task of its own. */
 record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
@@ -20,10 +21,22 @@ record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
       Transaction transaction, List<List<DataFile>> groups, CompactionOptions options) {
     TableFiles table = head.travelTo(transaction.getSnapshot()).getFiles();
     FileAllocator allocator = transaction.getFileAllocator();
-    return JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext())
-        .parallelize(groups, groups.size())
-        .map(group -> copyGroup(table, allocator, group, options))
-        .collect();
+    // A session may use Kryo for RDD elements, which cannot restore immutable lists.
+    List<byte[]> copies =
+        JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext())
+            .parallelize(groups.stream().map(Utils::serialize).toList(), groups.size())
+            .map(
+                group ->
+                    Utils.serialize(
+                        copyGroup(
+                            table,
+                            allocator,
+                            Utils.deserialize(group, FileCopy.class.getClassLoader()),
+                            options)))
+            .collect();
+    return copies.stream()
+        .map(copy -> Utils.<FileCopy>deserialize(copy, FileCopy.class.getClassLoader()))
+        .toList();
   }
 
   private static FileCopy copyGroup(

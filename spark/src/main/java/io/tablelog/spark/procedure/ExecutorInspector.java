@@ -12,19 +12,19 @@ import java.io.Serializable;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
+import scala.Tuple2;
 
 /** Reads the footers of an import on executors. */
 record ExecutorInspector(StorageAccess storage) implements SourceInspector, Serializable {
   private static final int FILES_PER_TASK = 1000;
   private static final int FOOTER_CONCURRENCY = 64;
 
-  private record ListedFile(String key, long byteCount) implements Serializable {}
-
   @Override
   public List<DataFile> inspectFiles(ImportSource source, TableDefinition definition) {
     String directory = source.directory();
-    List<ListedFile> listed =
-        source.files().stream().map(file -> new ListedFile(file.key(), file.byteCount())).toList();
+    // A session may use Kryo for RDD elements, which cannot serialize a record.
+    List<Tuple2<String, Long>> listed =
+        source.files().stream().map(file -> new Tuple2<>(file.key(), file.byteCount())).toList();
     return JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext())
         .parallelize(listed, 1 + listed.size() / FILES_PER_TASK)
         .mapPartitions(
@@ -34,11 +34,7 @@ record ExecutorInspector(StorageAccess storage) implements SourceInspector, Seri
                         FOOTER_CONCURRENCY,
                         file ->
                             FileInspector.inspectFile(
-                                storage.getStores(),
-                                definition,
-                                directory,
-                                file.key(),
-                                file.byteCount()))
+                                storage.getStores(), definition, directory, file._1(), file._2()))
                     .iterator())
         .collect();
   }
