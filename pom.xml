@@ -360,6 +360,12 @@
                 <pattern>software.amazon</pattern>
                 <shadedPattern>io.tablelog.shaded.software.amazon</shadedPattern>
               </relocation>
+              <!-- A serialized lambda is found by its signature, which javac stores as a string. -->
+              <relocation>
+                <pattern>Lcom/google/</pattern>
+                <shadedPattern>Lio/tablelog/shaded/com/google/</shadedPattern>
+                <rawString>true</rawString>
+              </relocation>
             </relocations>
             <transformers>
               <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
