@@ -103,14 +103,16 @@ public final class CatalogBuilder {
   /** Sets how many of a table's top-ranked servers share its reads. The default is 2. */
   @CanIgnoreReturnValue
   public CatalogBuilder setReadServerCount(int readServerCount) {
-    routing = new RoutingSettings(readServerCount, routing.silenceTimeout());
+    routing =
+        new RoutingSettings(readServerCount, routing.silenceTimeout(), routing.fallbackDelay());
     return this;
   }
 
-  /** Sets how long a server may be silent before failover. The default is 300 ms. */
+  /** Sets how long a server may be silent before failover. The default is 200 ms. */
   @CanIgnoreReturnValue
   public CatalogBuilder setSilenceTimeout(Duration silenceTimeout) {
-    routing = new RoutingSettings(routing.readServerCount(), silenceTimeout);
+    routing =
+        new RoutingSettings(routing.readServerCount(), silenceTimeout, routing.fallbackDelay());
     return this;
   }
 

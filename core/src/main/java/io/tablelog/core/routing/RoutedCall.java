@@ -35,6 +35,7 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
   record CallSettings(
       Scheduler scheduler,
       Duration timeout,
+      Duration fallbackDelay,
       @Nullable TableService directService,
       Supplier<String> describeDelay) {}
 

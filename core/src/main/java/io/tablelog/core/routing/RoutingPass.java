@@ -7,11 +7,11 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
-import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.routing.RoutedCall.CallSettings;
 import io.tablelog.core.routing.ServerMonitor.Health;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestClass;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableRequest;
@@ -41,9 +41,6 @@ final class RoutingPass<R> {
 
   /** Lets a ping replace a broken connection first. A jitter of the same length is added. */
   private static final Duration FALLBACK_DELAY = Duration.ofMillis(50);
-
-  /** Servers restart in less time than their clients' plans would need to load the index. */
-  static final Duration PLAN_FALLBACK_DELAY = Duration.ofSeconds(10);
 
   /** How often to ask again whether a silent committer is still writing the log. */
   private static final Duration REDIRECT_POLL_INTERVAL = Duration.ofMillis(100);
@@ -392,9 +389,9 @@ final class RoutingPass<R> {
       return;
     }
     Duration minOutage =
-        request.message() instanceof ReadRequest read && read.hasPredicate()
-            ? Comparators.min(PLAN_FALLBACK_DELAY, maxWait)
-            : Duration.ZERO;
+        request.getRequestClass() == RequestClass.RENEWAL
+            ? Duration.ZERO
+            : Comparators.min(settings.fallbackDelay(), maxWait);
     Duration delay =
         Comparators.max(FALLBACK_DELAY, minOutage.minus(Comparators.min(outage.get(), minOutage)));
     scheduler.scheduleTask(

@@ -9,10 +9,15 @@ import java.time.Duration;
  *
  * @param readServerCount how many of a table's top-ranked servers share its reads
  * @param silenceTimeout how long a server with a pending request may answer nothing, not even a
- *     ping, before requests go to the next server. Twice the measured ping time is added.
+ *     ping, before requests go to the next server. False alarms lengthen it for a while.
+ * @param fallbackDelay how long all servers must have been lost before a request other than a
+ *     renewal uses storage directly. Servers restart in less time than their clients need to load a
+ *     table.
  */
-public record RoutingSettings(int readServerCount, Duration silenceTimeout) {
-  public static final RoutingSettings DEFAULT = new RoutingSettings(2, Duration.ofMillis(300));
+public record RoutingSettings(
+    int readServerCount, Duration silenceTimeout, Duration fallbackDelay) {
+  public static final RoutingSettings DEFAULT =
+      new RoutingSettings(2, Duration.ofMillis(200), Duration.ofSeconds(10));
 
   public RoutingSettings {
     checkArgument(readServerCount > 0, "readServerCount=%s must be positive", readServerCount);

@@ -94,7 +94,6 @@ final class ServerMonitor {
   private boolean pinging;
   private int silentCheckCount;
   private long lastPingNanos;
-  private long averagePingNanos;
 
   /** When the retry budget will be full again. Each retry moves it by one probe interval. */
   private long budgetFullNanos;
@@ -299,12 +298,7 @@ final class ServerMonitor {
     if (current.health() == Health.UNREACHABLE) {
       recordReturn(Health.RECOVERING);
     }
-    if (hasAnswered) {
-      // The cap keeps one long pause from slowing the next detection.
-      long sampleNanos =
-          Math.min(scheduler.getNanoTime() - lastPingNanos, silenceTimeout.toNanos());
-      averagePingNanos += (sampleNanos - averagePingNanos) / 4;
-    }
+
     recordAnswer();
   }
 
@@ -358,7 +352,7 @@ final class ServerMonitor {
       timeoutFactor = 1;
     }
     long intervalNanos = silenceTimeout.toNanos() / CHECKS_PER_TIMEOUT;
-    long extraNanos = hasAnswered ? 2 * averagePingNanos : CONNECT_TIMEOUT.toNanos();
+    long extraNanos = hasAnswered ? 0 : CONNECT_TIMEOUT.toNanos();
     if (++silentCheckCount
         >= (long) timeoutFactor * CHECKS_PER_TIMEOUT + extraNanos / intervalNanos) {
       recordLoss(

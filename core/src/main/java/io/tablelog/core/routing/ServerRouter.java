@@ -44,6 +44,7 @@ public final class ServerRouter {
   private final Scheduler scheduler;
   private final Map<String, ServerMonitor> members = new TreeMap<>();
   private final @Nullable TableService directService;
+  private final Duration fallbackDelay;
   private final int readServerCount;
   private final AtomicLong nextReadRank;
   private final AtomicInteger waitingReadCapacity = new AtomicInteger(MAX_WAITING_READ_COUNT);
@@ -68,6 +69,7 @@ public final class ServerRouter {
         "connections must not be empty without a directService");
     this.scheduler = scheduler;
     this.directService = directService;
+    this.fallbackDelay = settings.fallbackDelay();
     this.readServerCount = Ints.constrainToRange(connections.size(), 1, settings.readServerCount());
     this.nextReadRank = new AtomicLong(scheduler.nextRandomLong());
     connections.forEach(
@@ -94,7 +96,7 @@ public final class ServerRouter {
   public TableService createService(
       Scheduler handleScheduler, Duration timeout, Supplier<String> describeDelay) {
     CallSettings settings =
-        new CallSettings(handleScheduler, timeout, directService, describeDelay);
+        new CallSettings(handleScheduler, timeout, fallbackDelay, directService, describeDelay);
     OptionalInt readRank =
         OptionalInt.of(Math.floorMod(nextReadRank.getAndIncrement(), readServerCount));
     return new TableService() {

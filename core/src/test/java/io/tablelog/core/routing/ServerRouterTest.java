@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableService;
@@ -39,16 +37,11 @@ class ServerRouterTest {
   private final List<FakeServer> servers =
       IntStream.range(0, 3).mapToObj(rank -> new FakeServer(scheduler, rank)).toList();
   private final FakeServer direct = new FakeServer(scheduler, DIRECT_ID);
-  private final ServerRouter router =
-      new ServerRouter(
-          scheduler,
-          IntStream.range(0, 3).boxed().collect(Collectors.toMap(addresses::get, servers::get)),
-          direct,
-          RoutingSettings.DEFAULT);
+  private final ServerRouter router = createRouter(Duration.ZERO);
   private final TableService service = createService();
 
   @BeforeEach
-  void createRouter() {
+  void commitOnce() {
     assertThat(commitWithin(100)).isEqualTo(0);
     servers.get(0).commits.clear();
   }
@@ -398,25 +391,37 @@ class ServerRouterTest {
   }
 
   @Test
-  void plansDirectlyOnlyAfterALongOutageAndScansWidelyOnlyAfterHalfOfTheTimeout() {
+  void fallsBackAtOnceForARenewalAfterADelayForOtherRequestsAndLastForWideScans() {
+    Duration delay = RoutingSettings.DEFAULT.fallbackDelay();
+    TableService delaying =
+        createRouter(delay).createService(scheduler, Duration.ofSeconds(30), () -> "");
+    assertThat(awaitResult(delaying.submitCommit(COMMIT), 100).hasAccepted()).isTrue();
     servers.forEach(server -> server.failureCode = Code.SERVER_UNAVAILABLE);
-    ReadRequest plan = READ.toBuilder().setPredicate(PredicateProto.getDefaultInstance()).build();
+    CommitRequest.Builder renewal = COMMIT.toBuilder();
+    renewal.getRecordBuilder().getRenewLeaseBuilder().setLeaseId(1);
 
-    CompletableFuture<ReadResponse> first = service.readSnapshot(plan);
-    scheduler.runFor(RoutingPass.PLAN_FALLBACK_DELAY);
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(
+            delaying.readSnapshot(READ),
+            delaying.submitCommit(COMMIT),
+            delaying.submitCommit(renewal.build()));
+    scheduler.runFor(delay);
     assertThat(direct.readCount).isZero();
-    assertThat(awaitResult(first, 200).getVersion()).isEqualTo(DIRECT_ID);
+    assertThat(direct.commits).containsExactly(renewal.build());
+
+    scheduler.runFor(Duration.ofMillis(200));
+    assertThat(all).isCompleted();
     assertThatThrownBy(direct.lastContext::checkWideScan).hasMessageContaining("file index");
 
     scheduler.runFor(Duration.ofSeconds(5));
-    assertThat(awaitResult(service.readSnapshot(plan), 200).getVersion()).isEqualTo(DIRECT_ID);
+    assertThat(readWithin(delaying, 200)).isEqualTo(DIRECT_ID);
     direct.lastContext.checkWideScan();
   }
 
   @Test
   void waitsForASilentCommitterThatStillWritesTheLogAndThenToleratesLongerSilence() {
-    servers.get(0).latency = Duration.ofMillis(550);
-    servers.get(0).pingLatency = Duration.ofMillis(450);
+    servers.get(0).latency = Duration.ofMillis(450);
+    servers.get(0).pingLatency = Duration.ofMillis(320);
     servers.get(1).redirectTo(addresses.get(0));
 
     assertThat(commitWithin(600)).isEqualTo(0);
@@ -458,6 +463,15 @@ class ServerRouterTest {
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(scheduler.countTasks()).isZero();
     assertThat(servers).extracting(server -> server.pingCount).containsExactly(1, 1, 0);
+  }
+
+  private ServerRouter createRouter(Duration fallbackDelay) {
+    RoutingSettings defaults = RoutingSettings.DEFAULT;
+    return new ServerRouter(
+        scheduler,
+        IntStream.range(0, 3).boxed().collect(Collectors.toMap(addresses::get, servers::get)),
+        direct,
+        new RoutingSettings(defaults.readServerCount(), defaults.silenceTimeout(), fallbackDelay));
   }
 
   private TableService createService() {
