@@ -102,17 +102,21 @@ final class BatchHistory {
         .thenCompose(
             page -> {
               Entry entry = page.getEntries(0).getEntry();
+              // The files of a creation follow its create entry.
+              long dataVersion = entry.hasCreate() ? version + 1 : version;
               String original = entry.getOperation();
               if (!removeComment(original).equals(removeComment(operation))) {
                 throw new OperationMismatchException(
                     "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"
                         .formatted(
-                            batch.batchNumber(), batch.writerId(), version, original, operation),
-                    version);
+                            batch.batchNumber(),
+                            batch.writerId(),
+                            dataVersion,
+                            original,
+                            operation),
+                    dataVersion);
               }
-              // The files of a creation follow its create entry.
-              return describeDuplicate(
-                  service, table, batch, entry.hasCreate() ? version + 1 : version);
+              return describeDuplicate(service, table, batch, dataVersion);
             });
   }
 

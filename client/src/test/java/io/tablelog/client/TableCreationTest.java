@@ -26,6 +26,16 @@ class TableCreationTest extends DirectModeFixture {
   private static final TableDefinition OTHER_DEFINITION = TableDefinition.parseText("name string");
 
   @Test
+  void namesTheAcknowledgedVersionWhenACreationsBatchIsReused() {
+    long version = replaceTable(BATCH.withSourceId("first")).version();
+
+    assertThatThrownBy(() -> replaceTable(BATCH.withSourceId("second")))
+        .isInstanceOfSatisfying(
+            SourceIdMismatchException.class,
+            mismatch -> assertThat(mismatch.getOriginalVersion()).isEqualTo(version));
+  }
+
+  @Test
   void createsTheTableOnlyWithItsFiles() {
     try (TableCreation creation = catalog.beginCreate("copy", TestFiles.DEFINITION)) {
       List<DataFile> files = addFiles(creation, "a", 30_000);

@@ -213,11 +213,22 @@ class RewriteJob {
 
   private CompletableFuture<Void> reserveUnlessHolding() {
     if (transaction.isHolding()) {
-      return completedFuture(null);
+      return cluster.keepsHolds ? appendDuringHold() : completedFuture(null);
     }
     return plan.isCompaction()
         ? transaction.reserveRewrites(plan.filter().predicate(), RESERVATION)
         : transaction.reserveRows(plan.filter().predicate(), RESERVATION);
+  }
+
+  /** Gives an append the time to break the hold. Few random appends arrive within one. */
+  private CompletableFuture<Void> appendDuringHold() {
+    Node node = table.client.node();
+    Futures.observeOutcome(
+        table.appendRows(
+            BatchId.of("held-" + node.createUniqueId(), 0), List.of(new Row(0, "a", 0))),
+        committed -> {},
+        failure -> Failures.checkExpected(cluster.loop, failure));
+    return node.completeAfter(FIRST_HOLD.dividedBy(2));
   }
 
   /** Checks that no blind append has broken the hold that the first refusal granted. */
