@@ -64,10 +64,9 @@ def test_reads_are_current_versions_under_writes(warehouse, all_readers, keeps_i
     files = {f"tag={tag}/0.parquet": {"id": range(50), "score": [0] * 50} for tag in ("a", "b")}
     import_files(warehouse, table, files, "--create")
     warehouse.run_command("alter", table, "--rename-column=score=points")
-    # Polars' own reader needs field ids, so a merge first rewrites the imported files of its table.
+    # Polars' own reader needs field ids, so its table's imported files are rewritten first.
     if not keeps_imported_files:
-        rows = pyarrow.table({"id": [0, 0], "points": [1, 1], "tag": ["a", "b"]})
-        warehouse.write_rows("merge", table, rows, "--on=id,tag")
+        warehouse.run_command("compact", table, "--all")
     else:
         all_readers = {name: read for name, read in all_readers.items() if name != "polars"}
     schema = warehouse.load_table(table).schema()
