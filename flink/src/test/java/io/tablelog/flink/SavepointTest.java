@@ -89,11 +89,13 @@ class SavepointTest extends SequenceJobFixture {
     String savepoint = savePendingBatch(createSink());
     Table other = catalog.createTable("other", DEFINITION);
     table.getLeases().forEach(lease -> other.openLease(lease.timeout()).close());
+    var expectedLeases = other.getLeases();
     assertThatThrownBy(
             () -> finishFromSavepoint(TablelogSink.builder(getWarehouse(), "other"), savepoint))
         .hasStackTraceContaining("belongs to another table");
     assertThat(other.getSnapshot().getFileCount()).isZero();
-    assertThat(other.getLeases()).hasSameSizeAs(table.getLeases());
+    // A writer has no state, so it may open a lease of its own before the job fails.
+    assertThat(other.getLeases()).containsAll(expectedLeases);
   }
 
   @Test
