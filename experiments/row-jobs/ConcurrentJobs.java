@@ -1,3 +1,6 @@
+import java.util.concurrent.Callable;
+import java.util.Collections;
+import java.util.function.Supplier;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
@@ -30,7 +33,7 @@ import java.util.stream.LongStream;
 
 /**
  * Measures jobs on the warehouse and servers that TABLELOG_WAREHOUSE and TABLELOG_SERVERS name.
- * Arguments: "merge STREAM_COUNT", "compact STREAM_COUNT" or "import FILE_COUNT".
+ * Arguments: "merge STREAM_COUNT", "merges MERGE_COUNT", "compact STREAM_COUNT" or "import FILE_COUNT".
  */
 public final class ConcurrentJobs {
   private static final String WAREHOUSE = System.getenv("TABLELOG_WAREHOUSE");
@@ -57,6 +60,7 @@ public final class ConcurrentJobs {
             measureMerge(count, RedoPolicy.DEFAULT);
           }
         }
+        case "merges" -> measureConcurrentMerges(count);
         case "compact" -> measureCompaction(count);
         default -> measureImport(count);
       }
@@ -78,16 +82,7 @@ public final class ConcurrentJobs {
     Table table = createTable();
     jobEngine.appendRows(table, generateRows(1, KEY_COUNT, 0)).commitWithoutBatchId();
     Map<Long, Long> keysByVersion = new ConcurrentHashMap<>();
-    Random random = new Random();
-    Streams streams =
-        new Streams(
-            table,
-            streamCount,
-            (handle, batch) -> {
-              long key = 11L * random.nextInt(KEY_COUNT / 10);
-              RowSource row = RowSource.ofRows(List.of(List.of(key, key % PARTITION_COUNT, 0)));
-              keysByVersion.put(streamEngine.appendRows(handle, row).commitBatch(batch).version(), key);
-            });
+    Streams streams = startKeyStreams(table, streamCount, keysByVersion);
     long start = System.nanoTime();
     String outcome;
     long mergeVersion = 0;
@@ -104,6 +99,69 @@ public final class ConcurrentJobs {
       checkSerialResult(table, keysByVersion, mergeVersion);
     }
     System.out.printf("reservation %s: %s, %d ms; %s%n", policy.reservation(), outcome, mergeMillis, latencies);
+  }
+
+  /** Equal merges start at once, beside 300 streams, a small merge every 2 s, and compaction. */
+  private static void measureConcurrentMerges(int mergeCount) throws Exception {
+    Table table = createTable();
+    jobEngine.appendRows(table, generateRows(1, KEY_COUNT, 0)).commitWithoutBatchId();
+    Map<Long, Long> keysByVersion = new ConcurrentHashMap<>();
+    Streams streams = startKeyStreams(table, 300, keysByVersion);
+    AtomicBoolean stopped = new AtomicBoolean();
+    ExecutorService executor = Executors.newCachedThreadPool();
+    var compactor = jobEngine.createCompactor(table, CompactionOptions.DEFAULT);
+    // The small merges rewrite rows that the large ones update, and keep their values.
+    RowSource keys = RowSource.ofRows(List.of("id"), LongStream.range(0, 100).mapToObj(id -> List.of(11 * id)).toList());
+    List<Future<?>> background =
+        List.of(
+            executor.submit(() -> repeatJob(stopped, "compaction", () -> compactor.runPass().removed().fileCount() + " files")),
+            executor.submit(() -> repeatJob(stopped, "small merge", () -> runMerge(table, keys).roundCount() + " rounds")));
+    long start = System.nanoTime();
+    Callable<Long> merge =
+        () -> {
+          JobResult result = runMerge(table, generateRows(11, KEY_COUNT / 10 * 11, 1));
+          System.out.printf("large merge: %d rounds, %d ms%n", result.roundCount(), (System.nanoTime() - start) / 1_000_000);
+          return result.version();
+        };
+    long lastVersion = 0;
+    try {
+      for (Future<Long> version : executor.invokeAll(Collections.nCopies(mergeCount, merge))) {
+        lastVersion = Math.max(lastVersion, version.get());
+      }
+    } finally {
+      stopped.set(true);
+      executor.shutdown();
+      System.out.println(streams.stopStreams());
+    }
+    for (Future<?> job : background) {
+      job.get();
+    }
+    checkSerialResult(table, keysByVersion, lastVersion);
+  }
+
+  private static JobResult runMerge(Table table, RowSource source) {
+    return jobEngine.mergeRows(table, source, List.of("id")).commitWithoutBatchId();
+  }
+
+  private static Void repeatJob(AtomicBoolean stopped, String name, Supplier<String> job) throws InterruptedException {
+    while (!stopped.get()) {
+      long start = System.nanoTime();
+      System.out.printf("%s: %s, %d ms%n", name, job.get(), (System.nanoTime() - start) / 1_000_000);
+      Thread.sleep(2000);
+    }
+    return null;
+  }
+
+  private static Streams startKeyStreams(Table table, int streamCount, Map<Long, Long> keysByVersion) {
+    Random random = new Random();
+    return new Streams(
+        table,
+        streamCount,
+        (handle, batch) -> {
+          long key = 11L * random.nextInt(KEY_COUNT / 10);
+          RowSource row = RowSource.ofRows(List.of(List.of(key, key % PARTITION_COUNT, 0)));
+          keysByVersion.put(streamEngine.appendRows(handle, row).commitBatch(batch).version(), key);
+        });
   }
 
   /** In a serial execution, the merge updates the rows appended before it and no later row. */

@@ -12,6 +12,7 @@ import io.tablelog.planner.source.RowBlock;
 import io.tablelog.planner.source.SourceIndex;
 import io.tablelog.planner.source.SourceLookup;
 import io.tablelog.planner.source.SourceRows;
+import io.tablelog.planner.source.TaskSource;
 import io.tablelog.planner.task.FileActions;
 import io.tablelog.planner.task.FileChange;
 import io.tablelog.planner.task.InsertTask;
@@ -89,7 +90,7 @@ final class IncrementalResult {
     RowRemover remover = new RowRemover(plan, roundCount > 1);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
     int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
-    try (MatchTask task = new MatchTask(plan, lookup, changes, coreCount)) {
+    try (MatchTask task = new MatchTask(plan, TaskSource.ofLookup(lookup), changes, coreCount)) {
       MatchTask.Effects effects = task.examineRows();
       var writes =
           CompletableFuture.supplyAsync(
@@ -116,7 +117,7 @@ final class IncrementalResult {
             try (MatchTask task =
                 new MatchTask(
                     sharedPlan.get(),
-                    assignment.lookup().get(),
+                    assignment.source().get(),
                     assignment.inputs(),
                     /* coreCount= */ 1)) {
               return new MatchTask.Result(

@@ -29,6 +29,11 @@ record SerializingExecution(int parallelism, long maxBroadcastByteCount, long ma
   }
 
   @Override
+  public long getBlockByteCount() {
+    return maxBroadcastByteCount;
+  }
+
+  @Override
   public long getMaxDriverWeight() {
     return maxDriverWeight;
   }

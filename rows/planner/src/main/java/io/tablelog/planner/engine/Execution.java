@@ -1,5 +1,6 @@
 package io.tablelog.planner.engine;
 
+import com.google.common.primitives.Longs;
 import java.io.Serializable;
 import java.util.List;
 
@@ -10,6 +11,11 @@ public interface Execution {
 
   /** Returns the size of the largest source that the driver and each executor can hold. */
   long getMaxBroadcastByteCount();
+
+  /** Returns the size of the blocks in which tasks handle a stored source. A task holds several. */
+  default long getBlockByteCount() {
+    return Longs.constrainToRange(getMaxBroadcastByteCount() / 4, 1, 32 << 20);
+  }
 
   /** Returns the bytes of files that the driver processes sooner than it could start tasks. */
   default long getMaxDriverWeight() {

@@ -22,6 +22,12 @@ public record ThreadExecution(int threadCount, ProgressListener progress) implem
   }
 
   @Override
+  public long getBlockByteCount() {
+    return Math.min(
+        Execution.super.getBlockByteCount(), getMaxBroadcastByteCount() / 4 / threadCount);
+  }
+
+  @Override
   public <T extends Serializable> SerializableSupplier<T> broadcastValue(T value) {
     return () -> value;
   }

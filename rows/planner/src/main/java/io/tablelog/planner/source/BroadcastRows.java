@@ -68,7 +68,7 @@ final class BroadcastRows implements SourceRows {
       List<List<T>> groups, KeyScanner<T> scanner) {
     SerializableSupplier<IndexedBlock> shared = broadcast.get();
     return groups.stream()
-        .map(inputs -> new Assignment<>(inputs, () -> shared.get().getIndex()))
+        .map(inputs -> new Assignment<>(inputs, () -> TaskSource.ofLookup(shared.get().getIndex())))
         .toList();
   }
 

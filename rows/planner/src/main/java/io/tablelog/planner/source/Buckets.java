@@ -21,17 +21,12 @@ record Buckets(List<Bucket> buckets) implements Serializable {
     }
   }
 
-  /** Returns the size of the source rows that one task holds in memory. */
-  static long getTaskByteCount(Execution execution) {
-    return Math.max(1, Math.min(SortedRun.TARGET_BYTE_COUNT, execution.getMaxBroadcastByteCount()));
-  }
-
   static Buckets createBuckets(
       SplitRuns runs, long byteCount, RunStorage storage, Execution execution) {
     long bucketCount =
         Math.min(
             MAX_BUCKET_COUNT,
-            LongMath.ceilingPowerOfTwo(byteCount / getTaskByteCount(execution) + 1));
+            LongMath.ceilingPowerOfTwo(byteCount / execution.getBlockByteCount() + 1));
     long width = (1L << 32) / bucketCount;
     SerializableSupplier<SplitRuns> shared = execution.broadcastValue(runs);
     List<SerializableSupplier<Bucket>> tasks = new ArrayList<>();

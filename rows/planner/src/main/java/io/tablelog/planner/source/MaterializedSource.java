@@ -35,7 +35,8 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
       return new MaterializedSource(
           0, Predicates.alwaysFalse(), new BroadcastRows(new RowBlock(), partitioner, execution));
     }
-    RunStorage storage = new RunStorage(engine, write.getFileAllocator());
+    RunStorage storage =
+        new RunStorage(engine, write.getFileAllocator(), execution.getBlockByteCount());
     long maxByteCount = Math.min(execution.getMaxBroadcastByteCount(), MAX_BROADCAST_BYTE_COUNT);
     long maxSplitByteCount = maxByteCount / Math.max(1, source.getSplitCount());
     List<Field> keyFields = List.copyOf(source.getKeyFields());
@@ -80,7 +81,7 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
     }
     Buckets buckets = Buckets.createBuckets(runs, byteCount, storage, execution);
     return new MaterializedSource(
-        rowCount, keyPredicate, new StoredRows(buckets, storage, partitioner, execution));
+        rowCount, keyPredicate, new StoredRows(buckets, rowCount, storage, partitioner, execution));
   }
 
   @Override

@@ -5,8 +5,9 @@ import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.storage.ObjectStore;
 import java.io.Serializable;
 
-/** Where the tasks of one statement store their runs. */
-record RunStorage(RowEngine engine, FileAllocator allocator) implements Serializable {
+/** Where the tasks of one statement store their runs, and the size at which they do. */
+record RunStorage(RowEngine engine, FileAllocator allocator, long runByteCount)
+    implements Serializable {
   ObjectStore getStore() {
     return engine.getTableStore();
   }

@@ -5,17 +5,20 @@ import com.google.common.collect.ImmutableList;
 /** Stores any number of records as runs, in bounded memory. */
 final class RunWriter {
   private final RunStorage storage;
-  private final long maxByteCount;
+
   private final ImmutableList.Builder<SortedRun> runs = ImmutableList.builder();
   private RowBlock block = new RowBlock();
 
+  private long maxByteCount;
+
   RunWriter(RunStorage storage) {
-    this(storage, SortedRun.TARGET_BYTE_COUNT);
+    this(storage, 0);
   }
 
-  RunWriter(RunStorage storage, long maxByteCount) {
+  /** Creates a writer that stores nothing before it has {@code minFirstByteCount} bytes. */
+  RunWriter(RunStorage storage, long minFirstByteCount) {
     this.storage = storage;
-    this.maxByteCount = maxByteCount;
+    this.maxByteCount = Math.max(minFirstByteCount, storage.runByteCount());
   }
 
   /** Returns the block for the next record, after storing the previous block if it is full. */
@@ -23,6 +26,7 @@ final class RunWriter {
     if (block.getByteCount() > maxByteCount) {
       runs.add(storage.writeRun(block));
       block = new RowBlock();
+      maxByteCount = storage.runByteCount();
     }
     return block;
   }

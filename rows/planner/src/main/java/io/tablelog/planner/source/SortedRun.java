@@ -18,8 +18,6 @@ import java.util.stream.LongStream;
  * of its pages. Tasks exchange rows through runs. No commit refers to one, so cleanup deletes it.
  */
 final class SortedRun implements Serializable {
-  /** The size from which a task stores the records that it has collected. */
-  static final int TARGET_BYTE_COUNT = 32 << 20;
 
   private static final long serialVersionUID = 1;
   private static final int PAGE_BYTE_COUNT = 8 << 10;

@@ -1,6 +1,5 @@
 package io.tablelog.planner.source;
 
-import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.planner.engine.SerializableSupplier;
 import java.io.Serializable;
 import java.util.List;
@@ -12,14 +11,17 @@ public interface SourceRows extends AutoCloseable {
 
   /** Returns those key hashes of an input's rows that {@code filter} accepts. Thread-safe. */
   interface KeyScanner<T> extends Serializable {
-    ImmutableLongArray scanKeys(T input, LongPredicate filter);
+    KeyCandidates scanKeys(T input, LongPredicate filter);
+
+    /** Returns the number of positions in {@code input}. */
+    long getRowCount(T input);
 
     /** Returns the cost of scanning {@code input}, in bytes. */
     long getWeight(T input);
   }
 
-  /** The inputs of one task, and a lookup that finds every source row with one of their keys. */
-  record Assignment<T>(List<T> inputs, SerializableSupplier<SourceLookup> lookup)
+  /** The inputs of one task, and every source row with one of their keys. */
+  record Assignment<T>(List<T> inputs, SerializableSupplier<TaskSource> source)
       implements Serializable {}
 
   /** Gives each of {@code groups} its source rows, and splits those that would have too many. */

@@ -29,7 +29,7 @@ final class SplitCollector implements SourceSink<SplitCollector.Split> {
 
   SplitCollector(RunStorage storage, long maxInlineByteCount, List<KeySummary> keySummaries) {
     this.maxInlineByteCount = maxInlineByteCount;
-    this.writer = new RunWriter(storage, Math.max(maxInlineByteCount, SortedRun.TARGET_BYTE_COUNT));
+    this.writer = new RunWriter(storage, maxInlineByteCount);
     this.keySummaries = keySummaries;
   }
 

@@ -62,10 +62,6 @@ final class ExaminedFile {
     return examined;
   }
 
-  long getWeight() {
-    return change.getWeight();
-  }
-
   /** Returns what the file must lose, if the statement changes one of its live rows. */
   Optional<Removal> findRemoval() {
     return RoaringBitmap.intersects(changed, live)

@@ -2,6 +2,7 @@ package io.tablelog.planner.task;
 
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.planner.engine.TargetFile;
+import io.tablelog.planner.source.KeyCandidates;
 import io.tablelog.planner.source.SourceIndex;
 import io.tablelog.planner.source.SourceLookup;
 import org.roaringbitmap.RoaringBitmap;
@@ -10,8 +11,7 @@ import org.roaringbitmap.RoaringBitmap;
 record KeyMatches(ImmutableIntArray positions, ImmutableIntArray ordinals, SourceIndex index) {
   static KeyMatches findMatches(
       StatementPlan plan, SourceLookup source, TargetFile file, RoaringBitmap rows) {
-    KeyProbe.Candidates candidates =
-        new KeyProbe(plan).findCandidates(file, rows, source::mayContain);
+    KeyCandidates candidates = new KeyProbe(plan).findCandidates(file, rows, source::mayContain);
     SourceIndex index = source.fetchRows(candidates.keyHashes());
     ImmutableIntArray.Builder positions = ImmutableIntArray.builder();
     ImmutableIntArray.Builder ordinals = ImmutableIntArray.builder();

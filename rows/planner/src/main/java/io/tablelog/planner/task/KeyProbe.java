@@ -5,6 +5,7 @@ import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.TargetFile;
+import io.tablelog.planner.source.KeyCandidates;
 import io.tablelog.planner.source.SourceRows;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -12,8 +13,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows of a file whose key hashes may be in the source, from the key columns alone. */
 public record KeyProbe(StatementPlan plan) implements SourceRows.KeyScanner<FileChange> {
-  /** Rows, and their key hashes in the same order. */
-  record Candidates(ImmutableIntArray positions, ImmutableLongArray keyHashes) {}
 
   /** Tests keys in batches, so that the processor overlaps the filter's cache misses. */
   private static final class CandidateCollector implements RowEngine.KeyConsumer {
@@ -40,9 +39,9 @@ public record KeyProbe(StatementPlan plan) implements SourceRows.KeyScanner<File
       }
     }
 
-    Candidates finishCandidates() {
+    KeyCandidates finishCandidates() {
       filterBatch();
-      return new Candidates(positions.build(), keyHashes.build());
+      return new KeyCandidates(positions.build(), keyHashes.build());
     }
 
     private void filterBatch() {
@@ -59,7 +58,7 @@ public record KeyProbe(StatementPlan plan) implements SourceRows.KeyScanner<File
     }
   }
 
-  Candidates findCandidates(TargetFile file, RoaringBitmap positions, LongPredicate filter) {
+  KeyCandidates findCandidates(TargetFile file, RoaringBitmap positions, LongPredicate filter) {
     CandidateCollector collector = new CandidateCollector(filter);
     RoaringBitmap scanned = file.prunePositions(positions, plan.matchable());
     if (!scanned.isEmpty()) {
@@ -70,17 +69,21 @@ public record KeyProbe(StatementPlan plan) implements SourceRows.KeyScanner<File
 
   /** Scans the keys of all rows that a {@link MatchTask} will look up for {@code change}. */
   @Override
-  public ImmutableLongArray scanKeys(FileChange change, LongPredicate filter) {
+  public KeyCandidates scanKeys(FileChange change, LongPredicate filter) {
     if (!plan.matchable().mayMatch(change.getFile())) {
-      return ImmutableLongArray.of();
+      return KeyCandidates.NONE;
     }
     TableReader reader = plan.createReader();
     ExaminedFile file = ExaminedFile.readVectors(reader, List.of(change)).get(0);
     RoaringBitmap positions = RoaringBitmap.or(file.appeared, file.vanished);
     return positions.isEmpty()
-        ? ImmutableLongArray.of()
-        : findCandidates(TargetFile.openFile(reader, change.getFile()), positions, filter)
-            .keyHashes();
+        ? KeyCandidates.NONE
+        : findCandidates(TargetFile.openFile(reader, change.getFile()), positions, filter);
+  }
+
+  @Override
+  public long getRowCount(FileChange change) {
+    return change.getFile().getPhysicalRowCount();
   }
 
   @Override

@@ -11,7 +11,9 @@ import io.tablelog.planner.engine.Action;
 import io.tablelog.planner.engine.Prefetcher;
 import io.tablelog.planner.engine.TargetFile;
 import io.tablelog.planner.source.SourceLookup;
+import io.tablelog.planner.source.TaskSource;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,7 +35,7 @@ public final class MatchTask implements AutoCloseable {
   private static final int MAX_BUFFERED_MATCH_COUNT = 1 << 20;
 
   private final StatementPlan plan;
-  private final SourceLookup source;
+  private final TaskSource source;
   private final int prefetchCount;
   private final TableReader reader;
   private final List<ExaminedFile> files;
@@ -63,7 +66,11 @@ public final class MatchTask implements AutoCloseable {
   /** The results of both steps. */
   public record Result(Effects effects, Writes writes) implements Serializable {}
 
-  /** A file's appeared rows, after all reads that can run ahead of their evaluation. */
+  /** Rows of a file whose source rows are in memory at the same time. */
+  private record FilePortion(
+      ExaminedFile file, RoaringBitmap positions, Supplier<SourceLookup> lookup, long weight) {}
+
+  /** Appeared rows, after all reads that can run ahead of their evaluation. */
   private record PreparedRows(
       RoaringBitmap selected,
       RoaringBitmap deletedUnread,
@@ -73,8 +80,7 @@ public final class MatchTask implements AutoCloseable {
   private record OpenRows(JoinCursor cursor, RowIdCursor rowIds) {}
 
   /** Creates a task that reads ahead on up to {@code coreCount} cores. */
-  public MatchTask(
-      StatementPlan plan, SourceLookup source, List<FileChange> changes, int coreCount) {
+  public MatchTask(StatementPlan plan, TaskSource source, List<FileChange> changes, int coreCount) {
     this.plan = plan;
     this.source = source;
     this.prefetchCount = coreCount * Prefetcher.getCountPerCore(plan.engine().getTableStore());
@@ -89,9 +95,8 @@ public final class MatchTask implements AutoCloseable {
         new MovedRows(
             reader,
             filterFiles(file -> file.change.moveVersion() != 0 && !file.vanished.isEmpty()));
-    List<ExaminedFile> grownFiles = filterFiles(file -> !file.appeared.isEmpty());
     List<DataFile> selectableFiles =
-        grownFiles.stream()
+        filterFiles(file -> !file.appeared.isEmpty()).stream()
             .map(file -> file.change.getFile())
             .filter(plan.selectable()::mayMatch)
             .toList();
@@ -100,8 +105,8 @@ public final class MatchTask implements AutoCloseable {
     }
     MatchBuffer gained = new MatchBuffer();
     processFiles(
-        grownFiles,
-        file -> prepareRows(file, movedRows),
+        file -> file.appeared,
+        portion -> prepareRows(portion, movedRows),
         (file, rows) -> {
           movedRows.moveActions(rows.arrivals(), file);
           evaluateRows(file, rows, gained);
@@ -131,15 +136,15 @@ public final class MatchTask implements AutoCloseable {
     output.close();
   }
 
-  private PreparedRows prepareRows(ExaminedFile file, MovedRows movedRows) {
+  private PreparedRows prepareRows(FilePortion portion, MovedRows movedRows) {
+    ExaminedFile file = portion.file();
+    RoaringBitmap positions = portion.positions();
     DataFile dataFile = file.change.getFile();
 
     TargetFile target = TargetFile.openFile(reader, dataFile);
-    KeyMatches keyMatches = KeyMatches.findMatches(plan, source, target, file.appeared);
+    KeyMatches keyMatches = KeyMatches.findMatches(plan, portion.lookup().get(), target, positions);
     RoaringBitmap selected =
-        plan.certainlySelected().mustMatch(dataFile)
-            ? file.appeared
-            : selectRows(target, file.appeared);
+        plan.certainlySelected().mustMatch(dataFile) ? positions : selectRows(target, positions);
     RoaringBitmap candidates = keyMatches.toBitmap();
     RoaringBitmap affected = RoaringBitmap.or(candidates, selected);
     MovedRows.Arrivals arrivals =
@@ -194,15 +199,15 @@ public final class MatchTask implements AutoCloseable {
   private MatchCounts countLostMatches() {
     MatchBuffer lost = new MatchBuffer();
     processFiles(
-        filterFiles(file -> RoaringBitmap.intersects(file.vanished, file.matched)),
-        file -> {
-          TargetFile target = TargetFile.openFile(reader, file.change.getFile());
-          RoaringBitmap positions = RoaringBitmap.and(file.vanished, file.matched);
+        file -> RoaringBitmap.and(file.vanished, file.matched),
+        portion -> {
+          TargetFile target = TargetFile.openFile(reader, portion.file().change.getFile());
+          RoaringBitmap positions = portion.positions();
           return new JoinCursor(
               plan.engine(),
               target,
               positions,
-              KeyMatches.findMatches(plan, source, target, positions));
+              KeyMatches.findMatches(plan, portion.lookup().get(), target, positions));
         },
         (file, cursor) -> {
           while (cursor.advanceRow(lost)) {
@@ -230,13 +235,25 @@ public final class MatchTask implements AutoCloseable {
   }
 
   private <T> void processFiles(
-      List<ExaminedFile> inputs,
-      Function<ExaminedFile, T> prepare,
+      Function<ExaminedFile, RoaringBitmap> getPositions,
+      Function<FilePortion, T> prepare,
       BiConsumer<ExaminedFile, T> consume) {
+    List<FilePortion> inputs = new ArrayList<>();
+    for (int index = 0; index < files.size(); index++) {
+      ExaminedFile file = files.get(index);
+      RoaringBitmap positions = getPositions.apply(file);
+      List<TaskSource.Portion> portions =
+          positions.isEmpty() ? List.of() : source.splitRows(index, positions);
+      // Each portion of a split file loads a block of the source, so few may be prefetched.
+      long weight = portions.size() > 1 ? Integer.MAX_VALUE : file.change.getWeight();
+      portions.forEach(
+          portion ->
+              inputs.add(new FilePortion(file, portion.positions(), portion.lookup(), weight)));
+    }
     try (var prefetcher =
         new Prefetcher<>(
-            plan.engine().getExecutor(), inputs, prefetchCount, ExaminedFile::getWeight, prepare)) {
-      inputs.forEach(file -> consume.accept(file, prefetcher.takeNext()));
+            plan.engine().getExecutor(), inputs, prefetchCount, FilePortion::weight, prepare)) {
+      inputs.forEach(input -> consume.accept(input.file(), prefetcher.takeNext()));
     }
   }
 

@@ -1,0 +1,10 @@
+package io.tablelog.planner.source;
+
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
+
+/** The ascending positions of a file's rows that may match, and their key hashes. */
+public record KeyCandidates(ImmutableIntArray positions, ImmutableLongArray keyHashes) {
+  public static final KeyCandidates NONE =
+      new KeyCandidates(ImmutableIntArray.of(), ImmutableLongArray.of());
+}
