@@ -20,6 +20,8 @@ public final class SparkValues {
       return null;
     } else if (value instanceof UTF8String string) {
       return Value.fromBytes(string.getBytes());
+    } else if (value instanceof Long || value instanceof Integer) {
+      return Value.ofLong(((Number) value).longValue());
     }
     return Value.of(type, value instanceof Decimal decimal ? decimal.toJavaBigDecimal() : value);
   }

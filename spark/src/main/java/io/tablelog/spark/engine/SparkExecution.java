@@ -2,6 +2,7 @@ package io.tablelog.spark.engine;
 
 import com.esotericsoftware.kryo.DefaultSerializer;
 import com.esotericsoftware.kryo.serializers.JavaSerializer;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.SerializableSupplier;
@@ -66,16 +67,10 @@ final class SparkExecution implements Execution, AutoCloseable {
     }
     context.setCallSite(description);
     try {
-      return context
-          .parallelize(tasks.stream().map(JavaSerialization::encodeObject).toList(), tasks.size())
-          .map(
-              task ->
-                  JavaSerialization.encodeObject(
-                      JavaSerialization.<SerializableSupplier<T>>decodeObject(task).get()))
-          .collect()
-          .stream()
-          .map(JavaSerialization::<T>decodeObject)
-          .toList();
+      List<byte[]> encodedTasks = Lists.transform(tasks, JavaSerialization::encodeObject);
+      return PartitionFunction.runJob(
+          context.parallelize(encodedTasks, tasks.size()).rdd(),
+          task -> JavaSerialization.<SerializableSupplier<T>>decodeObject(task.next()).get());
     } finally {
       context.clearCallSite();
     }

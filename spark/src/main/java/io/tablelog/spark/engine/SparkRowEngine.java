@@ -3,6 +3,7 @@ package io.tablelog.spark.engine;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.store.FileStores;
@@ -41,6 +42,7 @@ final class SparkRowEngine implements RowEngine {
   private final SessionSettings settings = SessionSettings.captureSettings();
   private final ImmutableList<Field> keyFields;
   private final @Nullable TargetFunction<UnsafeProjection> keyHash;
+  private final EqualityFilter selectionFilter;
   private final TargetFunction<BasePredicate> selection;
   private final TargetFunction<BasePredicate> joinCondition;
   private final ThreadLocalCopy<ClauseEvaluator> matched;
@@ -57,8 +59,9 @@ final class SparkRowEngine implements RowEngine {
     }
   }
 
-  SparkRowEngine(TableFiles table, RowChange change, JoinKeys keys) {
+  SparkRowEngine(TableFiles table, RowChange change, JoinKeys keys, BoundPredicate selectable) {
     this.table = table;
+    selectionFilter = EqualityFilter.of(selectable);
     keyFields = ImmutableList.copyOf(keys.listKeyFields());
     keyHash = keys.findTargetHash().map(hash -> bindHash(change.target(), hash)).orElse(null);
     List<Attribute> selectionColumns =
@@ -120,7 +123,8 @@ final class SparkRowEngine implements RowEngine {
       KeyHashes.scanColumns(file, keyFields, positions, consumer);
       return;
     }
-    TargetRows rows = new TargetRows(table, keyHash.columnNames, file, positions);
+    TargetRows rows =
+        new TargetRows(table, keyHash.columnNames, file, positions, EqualityFilter.NONE);
     settings.runWithSettings(
         () -> {
           UnsafeProjection hash = keyHash.code.getCopy();
@@ -132,7 +136,8 @@ final class SparkRowEngine implements RowEngine {
 
   @Override
   public RoaringBitmap selectRows(TargetFile file, RoaringBitmap positions) {
-    TargetRows rows = new TargetRows(table, selection.columnNames, file, positions);
+    TargetRows rows =
+        new TargetRows(table, selection.columnNames, file, positions, selectionFilter);
     RoaringBitmap selected = new RoaringBitmap();
     settings.runWithSettings(
         () -> {
@@ -148,7 +153,8 @@ final class SparkRowEngine implements RowEngine {
 
   @Override
   public TargetCursor openCursor(TargetFile file, RoaringBitmap positions) {
-    return new Cursor(new TargetRows(table, joinCondition.columnNames, file, positions));
+    return new Cursor(
+        new TargetRows(table, joinCondition.columnNames, file, positions, EqualityFilter.NONE));
   }
 
   @Override

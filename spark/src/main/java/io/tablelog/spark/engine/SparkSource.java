@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -123,29 +122,13 @@ final class SparkSource implements Source {
 
   @Override
   public <T extends Serializable> List<T> scanRows(SourceSink.Factory<T> sinkFactory) {
+    SplitScanner taskScanner = scanner;
+    PartitionFunction<InternalRow, T> scan =
+        rows -> taskScanner.scanSplit(rows, sinkFactory.createSink());
     if (isInDriver()) {
-      return List.of(
-          scanner.scanSplit(
-              List.of(query.executedPlan().executeCollect()).iterator(), sinkFactory.createSink()));
+      return List.of(scan.computeResult(List.of(query.executedPlan().executeCollect()).iterator()));
     }
     return SQLExecution.withNewExecutionId(
-        query,
-        Option.apply("merge source"),
-        () -> scanOnExecutors(query.toRdd().toJavaRDD(), scanner, sinkFactory));
-  }
-
-  private static <T extends Serializable> List<T> scanOnExecutors(
-      JavaRDD<InternalRow> rows, SplitScanner scanner, SourceSink.Factory<T> sinkFactory) {
-    return rows
-        .mapPartitions(
-            split ->
-                List.of(
-                        JavaSerialization.encodeObject(
-                            scanner.scanSplit(split, sinkFactory.createSink())))
-                    .iterator())
-        .collect()
-        .stream()
-        .map(JavaSerialization::<T>decodeObject)
-        .toList();
+        query, Option.apply("merge source"), () -> PartitionFunction.runJob(query.toRdd(), scan));
   }
 }

@@ -38,14 +38,17 @@ public final class SparkStatement implements Statement {
         new RowCondition(target.getSchema(), keys.getTargetFilter())
             .convertConservatively(fileSchema);
     RowCondition selected = new RowCondition(target.getSchema(), change.getSelection());
-    this.engine = new SparkRowEngine(target.getFiles(), change, keys);
+    Predicate selectable = selected.convertConservatively(fileSchema);
+    this.engine =
+        new SparkRowEngine(
+            target.getFiles(), change, keys, selectable.bindToSchema(target.getSchema()));
     this.source =
         change
             .source()
             .map(unused -> new SparkSource(change, keys, matchable, otherReads::planQuery));
     this.selection =
         new Selection(
-            selected.convertConservatively(fileSchema),
+            selectable,
             selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse()),
             change.notMatchedBySource().stream().allMatch(Clause::deletesRow));
     this.otherReads = otherReads;

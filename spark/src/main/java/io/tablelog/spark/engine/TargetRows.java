@@ -1,5 +1,6 @@
 package io.tablelog.spark.engine;
 
+import com.google.common.primitives.Ints;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.parquet.batch.RowBatch;
@@ -19,6 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Iterates over rows of a target file in Spark's representation. Not thread-safe. */
 final class TargetRows {
   private final DataFileReader reader;
+  private final EqualityFilter filter;
   private final InternalRow row;
 
   /** The ordinal in {@link #row} of each column of {@link #reader}. */
@@ -26,10 +28,22 @@ final class TargetRows {
 
   private int positionOrdinal = -1;
   private RowBatch batch = new RowBatch(List.of());
+  private int[] selectedRows = {};
+  private int selectedCount;
+  private int returnedCount;
   private int rowIndex;
 
-  /** Opens the rows at {@code positions}. The {@code columnNames} may include hidden columns. */
-  TargetRows(TableFiles table, List<String> columnNames, TargetFile file, RoaringBitmap positions) {
+  /**
+   * Opens the rows at {@code positions} that pass {@code filter}. The {@code columnNames} may
+   * include hidden columns.
+   */
+  TargetRows(
+      TableFiles table,
+      List<String> columnNames,
+      TargetFile file,
+      RoaringBitmap positions,
+      EqualityFilter filter) {
+    this.filter = filter;
     Schema schema = table.definition().getSchema();
     List<Field> fields =
         columnNames.stream().map(name -> HiddenColumn.resolveField(schema, name)).toList();
@@ -53,14 +67,17 @@ final class TargetRows {
 
   /** Moves to the next row, and returns false if there is none. */
   boolean advanceRow() {
-    if (++rowIndex >= batch.getRowCount()) {
+    while (returnedCount == selectedCount) {
       RowBatch nextBatch = reader.readBatch();
       if (nextBatch == null) {
         return false;
       }
       batch = nextBatch;
-      rowIndex = 0;
+      selectedRows = Ints.ensureCapacity(selectedRows, batch.getRowCount(), 0);
+      selectedCount = filter.selectRows(batch, selectedRows);
+      returnedCount = 0;
     }
+    rowIndex = selectedRows[returnedCount++];
     for (int column = 0; column < storedOrdinals.length; column++) {
       BatchValues.copyValue(batch.getColumn(column), rowIndex, row, storedOrdinals[column]);
     }

@@ -60,7 +60,7 @@ public final class BatchIds {
 
   /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
   public static JobResult commitJob(Job job, Map<String, String> options) {
-    if (job instanceof TableJob change) {
+    if (job instanceof TableJob change && findMicroBatch().isPresent()) {
       // The job's own lookup lacks the checks of a micro-batch.
       var unused = findDuplicate(change.getTable(), options, change.getOperation());
     }
