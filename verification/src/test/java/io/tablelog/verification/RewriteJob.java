@@ -112,7 +112,7 @@ class RewriteJob {
   final CheckedTable table;
   final Plan plan;
 
-  /** The files that the transaction removes, or gives a vector. */
+  /** The files that the transaction removes. */
   List<DataFile> inputs = List.of();
 
   List<DataFile> outputs = List.of();

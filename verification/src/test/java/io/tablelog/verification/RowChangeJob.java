@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
+import io.tablelog.core.file.DataFile;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /** Deletes the matching rows with vectors, and writes only their replacements. */
 final class RowChangeJob extends RewriteJob {
   private Set<TrackedRow> matchedRows = Set.of();
+  private List<FileRows> maskedFiles = List.of();
 
   RowChangeJob(Cluster cluster, CheckedTable table, Plan plan, AsyncTransaction transaction) {
     super(cluster, table, plan, transaction);
@@ -49,12 +51,18 @@ final class RowChangeJob extends RewriteJob {
         : computeOutputs();
   }
 
+  /** Keeps the vectors that are still right, so that staged lists are amended and not replaced. */
   private CompletableFuture<Void> deleteMatches(List<FileRows> files) {
-    transaction.cancelAdditions(inputs);
-    transaction.cancelRemovals(inputs);
-    List<FileRows> touched = selectFiles(files, matchedRows::contains);
-    inputs = Lists.transform(touched, FileRows::file);
-    return replaceVectors(Lists.transform(touched, file -> file.deleteRows(matchedRows)));
+    List<FileRows> previous = maskedFiles;
+    maskedFiles =
+        selectFiles(files, matchedRows::contains).stream()
+            .map(file -> file.deleteRows(matchedRows))
+            .toList();
+    List<DataFile> outdated =
+        previous.stream().filter(file -> !maskedFiles.contains(file)).map(FileRows::file).toList();
+    transaction.cancelAdditions(outdated);
+    transaction.cancelRemovals(outdated);
+    return replaceVectors(maskedFiles.stream().filter(file -> !previous.contains(file)).toList());
   }
 
   /** Withdraws the earlier outputs, or commits them with vectors that delete all of their rows. */
