@@ -1,3 +1,5 @@
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.Collections;
 import java.util.function.Supplier;
@@ -96,7 +98,7 @@ public final class ConcurrentJobs {
     long mergeMillis = (System.nanoTime() - start) / 1_000_000;
     String latencies = streams.stopStreams();
     if (mergeVersion > 0) {
-      checkSerialResult(table, keysByVersion, mergeVersion);
+      checkSerialResult(table, keysByVersion, mergeVersion, mergeVersion);
     }
     System.out.printf("reservation %s: %s, %d ms; %s%n", policy.reservation(), outcome, mergeMillis, latencies);
   }
@@ -123,10 +125,10 @@ public final class ConcurrentJobs {
           System.out.printf("large merge: %d rounds, %d ms%n", result.roundCount(), (System.nanoTime() - start) / 1_000_000);
           return result.version();
         };
-    long lastVersion = 0;
+    TreeSet<Long> versions = new TreeSet<>();
     try {
       for (Future<Long> version : executor.invokeAll(Collections.nCopies(mergeCount, merge))) {
-        lastVersion = Math.max(lastVersion, version.get());
+        versions.add(version.get());
       }
     } finally {
       stopped.set(true);
@@ -136,7 +138,7 @@ public final class ConcurrentJobs {
     for (Future<?> job : background) {
       job.get();
     }
-    checkSerialResult(table, keysByVersion, lastVersion);
+    checkSerialResult(table, keysByVersion, versions.first(), versions.last());
   }
 
   private static JobResult runMerge(Table table, RowSource source) {
@@ -164,10 +166,10 @@ public final class ConcurrentJobs {
         });
   }
 
-  /** In a serial execution, the merge updates the rows appended before it and no later row. */
-  private static void checkSerialResult(Table table, Map<Long, Long> keysByVersion, long mergeVersion) {
-    List<Long> earlierKeys = keysByVersion.entrySet().stream().filter(entry -> entry.getKey() < mergeVersion).map(Map.Entry::getValue).toList();
-    long avoidedInsertCount = earlierKeys.stream().filter(key -> key >= KEY_COUNT).distinct().count();
+  /** In a serial execution, the first merge inserts the missing keys, and the last updates all earlier rows. */
+  private static void checkSerialResult(Table table, Map<Long, Long> keysByVersion, long firstVersion, long lastVersion) {
+    List<Long> earlierKeys = keysByVersion.entrySet().stream().filter(entry -> entry.getKey() < lastVersion).map(Map.Entry::getValue).toList();
+    long avoidedInsertCount = new TreeMap<>(keysByVersion).headMap(firstVersion).values().stream().filter(key -> key >= KEY_COUNT).distinct().count();
     long updatedCount = KEY_COUNT / 10 + earlierKeys.size() - avoidedInsertCount;
     long otherCount = KEY_COUNT - (KEY_COUNT + 10) / 11 + keysByVersion.size() - earlierKeys.size();
     checkQuery("SELECT count(*) FILTER (v = 1), count(*) FILTER (v = 0) FROM " + table.getName(), List.of(updatedCount, otherCount));

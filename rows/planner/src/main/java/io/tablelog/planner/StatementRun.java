@@ -132,7 +132,7 @@ final class StatementRun {
 
   private void catchUp() {
     advanceReadVersion();
-    if (delays.reserveIfStarved(backlog)) {
+    if (delays.reserveIfStarved(backlog, result.isNextRoundSmall())) {
       advanceReadVersion();
     }
     if (backlog.isEmpty()) {

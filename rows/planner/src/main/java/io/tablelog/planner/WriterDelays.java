@@ -22,6 +22,8 @@ final class WriterDelays {
 
   private static final int RESERVED_ROUND_COUNT = 4;
   private static final double MAX_SHRINKING_RATIO = 0.75;
+  private static final double MIN_YIELDING_GROWTH_RATIO = 4;
+  private static final int MAX_YIELDED_TURN_COUNT = 3;
   private static final int MAX_RELEASED_HOLD_COUNT = 2;
 
   /** Lost holds double in length, so this many reach any limit. */
@@ -40,6 +42,7 @@ final class WriterDelays {
   private boolean hasShrunk;
   private boolean hasOnlyAppends;
   private int rewriteRoundCount;
+  private int yieldedTurnCount;
   private int releasedHoldCount;
   private int overlongRoundCount;
 
@@ -70,8 +73,13 @@ final class WriterDelays {
   /**
    * Returns whether it has reserved the statement's turn, after which the caller advances again.
    */
-  boolean reserveIfStarved(Backlog backlog) {
+  boolean reserveIfStarved(Backlog backlog, boolean isSmall) {
     hasOnlyAppends = !backlog.hasRewrites();
+    if (!hasOnlyAppends
+        && !isSmall
+        && backlog.getWeight() > MIN_YIELDING_GROWTH_RATIO * lastRoundWeight) {
+      yieldTurn();
+    }
     if (hasOnlyAppends || maxHold.isZero() || ++rewriteRoundCount < 2) {
       return false;
     }
@@ -89,6 +97,16 @@ final class WriterDelays {
     reservationEnd = clock.elapsed().plus(duration);
     transaction.reserveRewrites(predicate, duration);
     return true;
+  }
+
+  /** Lets short statements commit while this one redoes a large statement's rows. */
+  private void yieldTurn() {
+    if (clock.elapsed().compareTo(reservationEnd) < 0
+        && yieldedTurnCount++ < MAX_YIELDED_TURN_COUNT) {
+      transaction.reserveRewrites(predicate, Duration.ZERO);
+      reservationEnd = Duration.ZERO;
+      rewriteRoundCount = 0;
+    }
   }
 
   /** Delays all conflicting commits for as long as allowed, since no other round will follow. */
