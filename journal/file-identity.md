@@ -23,7 +23,7 @@ These are processor times for 200,000 files on a saturated host, each the best o
 | Sort | 203, 218, 125 ms | 273, 192, 284 ms |
 | Digest | 3.2, 2.7, 1.9 ms | 15.5, 9.1, 16.3 ms |
 
-The digest adds about 3 ms to a list of 50,000 files, outside the commit loop. Parsing once instead of three times gained little: it had taken 14 to 20 ms. The effect on plans was not measured.
+The digest adds about 3 ms to a list of 50,000 files, outside the commit loop. Parsing once instead of three times gained little: it had taken 14 to 20 ms. [Later work](statistics-by-column.md#winning-back-the-cost-of-the-identity) measured the effect on plans, and reduced it.
 
 ## Why additions keep their statistics
 
@@ -41,7 +41,7 @@ These were the plans when the encoding was fixed. [deletion-vectors.md](deletion
   files. Hence the linear term: the digest grows by `first id * sum(f) + sum(f * (offset + 1))`, and both sums are known before the loop. The added version works alike. Numbering does not reorder a
   list, because paths are distinct. Every reader of an entry's added files must apply the assignment, and it must be logged only in format version 2.
 - **Statistics by column.** A checkpoint can hold descriptions with their content hashes, and the columns elsewhere. A scan must give an addition at least the columns that it gives its removal. A writer that
-  re-adds a file with a new vector needs the complete description. A removal should keep the columns that transactions filter on, since a conflict check treats the others as matching.
+  re-adds a file with a new vector needs the complete description. [That design](statistics-by-column.md) has its own entry.
 - **Redaction.** A redacted log object keeps every digest. A replay can meet a redacted addition with a complete removal, which is the dangerous order above, so a scan must confirm any selected addition
   that omits statistics by a lookup without the predicate. Partition values are part of the identity: erasing those of a removed file needs a replay that matches by path, and drops both of its records.
 - **Partition specifications.** A partition names its field ids, so files of several specifications can share the index. Key ranges must be computed for each specification, and a part's summary
