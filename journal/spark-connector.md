@@ -81,6 +81,8 @@ records every scan of its table, at the oldest version among them.
 
 ## The merge procedure
 
+The planner has since replaced this design; see [spark-row-changes.md](spark-row-changes.md).
+
 SQL MERGE is one fixed plan, so it cannot redo part of its work. The procedure supplies Spark jobs to the
 engine-independent `RewriteLoop`.
 

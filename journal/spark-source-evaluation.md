@@ -1,5 +1,7 @@
 # Evaluating a MERGE source once
 
+The planner has since replaced this design; see [spark-row-changes.md](spark-row-changes.md).
+
 ## Problem
 
 In a model-made review, an upsert into 20 keys from a repartitioned source with `LIMIT 7` left 21 to 26 rows. Spark copies the source into a subquery that selects the files

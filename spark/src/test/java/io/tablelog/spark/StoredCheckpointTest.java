@@ -7,6 +7,7 @@ import io.tablelog.client.Catalog;
 import java.io.File;
 import java.nio.file.Files;
 import org.apache.hadoop.fs.FileUtil;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,16 @@ class StoredCheckpointTest extends SparkFixture {
       assertThat(tables.loadTable(sink).upgradeFormat()).isTrue();
     }
     assertExactReplay(streams, sink, lastEpoch);
+  }
+
+  @Test
+  void changesRowsOfATableThatHasNoRowIds() throws Exception {
+    var unused = extractFixture();
+    runSql(
+        "UPDATE input SET id = id + 10 WHERE id NOT IN (SELECT id FROM range(3))",
+        "DELETE FROM input WHERE id = 1");
+    assertThat(queryRows("SELECT id, _row_id FROM input"))
+        .containsExactlyInAnyOrder("2,null", "13,null");
   }
 
   private void assertExactReplay(CheckpointFixture streams, String sink, int lastEpoch)

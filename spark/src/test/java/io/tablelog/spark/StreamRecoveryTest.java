@@ -13,6 +13,7 @@ import java.util.Map;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
@@ -191,6 +192,39 @@ class StreamRecoveryTest extends StreamFixture {
     assertThatThrownBy(() -> runStream(newRows, "output", "checkpoint", Map.of()))
         .hasRootCauseInstanceOf(CommitConflictException.class);
     runStream(newRows, "output", "checkpoint", Map.of());
+    assertOutput("1", "2", "3");
+  }
+
+  private void mergeEachBatch(Dataset<Row> input) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> merge =
+        (rows, epoch) ->
+            rows.as("s")
+                .mergeInto("output", functions.expr("output.id = s.id"))
+                .whenMatched()
+                .updateAll()
+                .whenNotMatched()
+                .insertAll()
+                .merge();
+    createWriter(input)
+        .foreachBatch(merge)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+
+  @Test
+  void mergesInForeachBatchBesideAnAppend() throws Exception {
+    registerHook(runConcurrently("INSERT INTO output VALUES (2, 'late')"));
+    mergeEachBatch(readInput().selectExpr("run_hook(id) AS id", "p"));
+    assertThat(queryRows("TABLE output")).containsExactlyInAnyOrder("1,a", "2,b", "3,c");
+  }
+
+  @Test
+  void failsAMergeWhoseMicroBatchReadChangedRows() throws Exception {
+    Dataset<Row> newRows = readNewIdsDuringInsert();
+    assertThatThrownBy(() -> mergeEachBatch(newRows))
+        .hasRootCauseInstanceOf(CommitConflictException.class);
+    mergeEachBatch(newRows);
     assertOutput("1", "2", "3");
   }
 

@@ -1,0 +1,66 @@
+# Spark's row changes on the planner
+
+## Problem
+
+Spark rewrites `MERGE`, `UPDATE` and `DELETE` into one fixed query. Such a query cannot examine only the rows that arrived while it ran, so any
+conflicting append failed the statement after all of its work. The planner can catch up, but it needs the statement's clauses, which that rewrite dissolves.
+
+## Getting the statement from Spark
+
+These options were compared by reading Spark's analyzer. Only the last was built.
+
+| Option | Result |
+|---|---|
+| Spark's delta-based row-level API | Writes vectors, but is still one fixed query, and joins the target |
+| Recover the clauses from the rewritten plan | Three plan shapes for `MERGE` alone, and an insert-only one becomes a plain append |
+| Replace the command before the analyzer runs | Repeats Spark's name resolution, and must not disturb other connectors' commands |
+| Do not declare the row-level API | Chosen. Spark resolves the command and leaves it alone |
+
+Spark then adds casts that match struct members by position. A rule removes them and calls Spark's own alignment by name. A second rule hides
+the command from the optimizer, because each attempt must plan its source on its own read version.
+
+We first let statements fail in sessions without the rules. But a planner strategy can be added to a running session, and the command's execution
+still has the analyzed plan, so they now also run after `ADD JAR`.
+
+Three mistakes on the way:
+
+- We pinned a table's version by replacing its relation with an equal one. Spark's transformations discard an equal replacement, so it needs an alias around it.
+- We aligned a command as soon as it was resolved. Spark adds a hidden column to the relation one iteration later, so `_pos` was missing.
+- Spark's own suites showed that a recursive `WITH` stays above the command, where our rule did not look.
+
+## Subqueries
+
+The general form is one query over the target that computes each row's new values, followed by a merge on `_row_id`. It is always right, but it reads the target a second
+time, so it runs again after every conflicting append. `DELETE ... WHERE id IN (SELECT ...)` is too common for that. `IN`, `EXISTS` and `NOT EXISTS`
+therefore become merges with the subquery as their source, and uncorrelated scalar subqueries become literals.
+
+## Evaluating expressions
+
+The planner calls the engine from its own threads. Catalyst expressions keep mutable state and read the session's settings lazily, so each
+thread deserializes its own copy, and each call installs the settings. Conditions use generated code. Assigned values are mostly plain columns, which are copied
+without evaluation. Each copy of `uuid()` gets a new seed, or all tasks would produce the same values.
+
+## Deleted rows in scans
+
+A scan keeps Spark's vectorized decoder, and maps row indexes past the deleted rows. Moving a batch's last rows over the deleted ones would avoid that indirection,
+but it reorders rows and needs code for each nested type. We did not build it.
+
+## Speed
+
+The roofline of a one-user delete is decoding the key column: 4 million keys are 32 MB, or about 10 ms on four cores at 1 GB/s each. On the store it is at least six
+sequential requests: the head, the lease, the footers, the keys, the vector and the commit. A merge adds the evaluation of its source, and the pages of its matched rows.
+
+All runs used four cores of a host with a load average of 60 to 100, and a table of 4 million rows and 30 columns in 20 partitions.
+
+In the first comparison on disk, the delete was the worst gap: 354 ms against Iceberg's 796. Its profile had 80% of the samples in the loop around the generated
+predicate, and 2% in decoding. Each statement has a new literal and so a new class, which we think runs mostly before the JVM has compiled it.
+
+| Change | Before | After |
+|---|---|---|
+| Test equalities and `IN` lists on column vectors, and show Spark only the survivors | 487 of 607 samples in the row loop | 15 of 184 in the filter |
+| Pass jobs a class instead of calling `collect`, whose lambdas make Spark parse class files | 22 to 35 ms a job | absent from the profile |
+| Look up the batch id once instead of twice | 13 ms on disk | 2 ms |
+
+In alternating processes, the median delete took 981, 746 and 730 ms before these changes, and 486, 708 and 438 ms after them. These processes were less warm than the comparison's.
+
+In a 1,000-row upsert, about two thirds of the time is Spark's analysis, compilation and evaluation of the source query, which the connector does not control.
