@@ -63,4 +63,18 @@ predicate, and 2% in decoding. Each statement has a new literal and so a new cla
 
 In alternating processes, the median delete took 981, 746 and 730 ms before these changes, and 486, 708 and 438 ms after them. These processes were less warm than the comparison's.
 
+The engine benchmark's statement comparison gave these medians of five alternating runs, in milliseconds, for Tablelog and then Iceberg format 3.
+The disk run preceded the three changes, and the store run had them.
+
+| Operation | On disk | On the store | Bytes written, relative to Iceberg |
+|---|---|---|---|
+| One-user delete | 354, 796 | 830, 2,182 | 0.70 |
+| 1,000-row upsert in one partition | 503, 4,439 | 1,093, 5,892 | 0.87 |
+| 1,000-row upsert in all partitions | 783, 4,885 | 2,040, 15,969 | 1.02 |
+| 1% merge | 2,143, 7,553 | 2,766, 16,745 | 0.89 |
+| Clean scan | 449, 665 | 1,294, 1,600 | |
+| Scan with 1% deleted | 447, 584 | 1,500, 1,906 | |
+
+The delete misses the goal of a third. The two scans ran one after the other, and on the store their ranges overlap (1,055 to 1,574, and 981 to 1,616), so that pair does not settle the cost of vectors.
+
 In a 1,000-row upsert, about two thirds of the time is Spark's analysis, compilation and evaluation of the source query, which the connector does not control.

@@ -13,6 +13,7 @@ import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
+import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.CreationWrite.ExistingTableAction;
 import java.time.Instant;
@@ -46,7 +47,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * in "system".
  */
 public final class TablelogCatalog
-    implements StagingTableCatalog, SupportsNamespaces, ProcedureCatalog {
+    implements StagingTableCatalog, SupportsNamespaces, ProcedureCatalog, WarehouseCatalog {
   static final String NAMESPACE = "default";
   private static final String PROCEDURE_NAMESPACE = "system";
 
@@ -70,7 +71,8 @@ public final class TablelogCatalog
     return new String[] {NAMESPACE};
   }
 
-  private Warehouse getWarehouse() {
+  @Override
+  public Warehouse getWarehouse() {
     return DriverResources.getCurrent().getWarehouse(name, options);
   }
 

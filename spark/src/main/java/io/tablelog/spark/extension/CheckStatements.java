@@ -2,8 +2,8 @@ package io.tablelog.spark.extension;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.spark.TablelogCatalog;
 import io.tablelog.spark.read.ReadOptions;
+import io.tablelog.spark.session.WarehouseCatalog;
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -49,7 +49,7 @@ final class CheckStatements extends Rule<LogicalPlan> {
                     field instanceof TableSpecBase table
                         && table.provider().exists("tablelog"::equalsIgnoreCase))) {
       checkArgument(
-          name.catalog() instanceof TablelogCatalog,
+          name.catalog() instanceof WarehouseCatalog,
           "USING tablelog requires a Tablelog catalog, which %s is not; name the table as CATALOG.default.TABLE, or set spark.sql.defaultCatalog",
           name.catalog().name());
     }
