@@ -1,5 +1,7 @@
 # Merges beside streams
 
+This was the first design. [row-change-planner.md](row-change-planner.md) describes the one that replaced it.
+
 **Problem.** A merge reads key ranges into which streams append 30 times a second. Serializability
 refuses it whenever one such append lands between its read and its commit.
 
