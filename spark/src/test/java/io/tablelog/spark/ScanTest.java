@@ -238,8 +238,29 @@ class ScanTest extends SparkFixture {
     String location = table.getLocation(listFiles("t").get(0));
     try (ParquetFileReader reader = ParquetFileReader.open(new LocalInputFile(Path.of(location)))) {
       assertThat(reader.getFileMetaData().getSchema().toString())
-          .contains("repeated group list", "repeated group key_value", "TIMESTAMP(MICROS,true)")
-          .doesNotContain("bag", "int96");
+          .isEqualToIgnoringWhitespace(
+              """
+              message table {
+                optional int64 id = 1;
+                optional boolean flag = 2;
+                optional int32 i = 3;
+                optional double f = 4;
+                optional double d = 5;
+                optional binary s (STRING) = 6;
+                optional binary bytes = 7;
+                optional int32 day (DATE) = 8;
+                optional int64 ts (TIMESTAMP(MICROS,true)) = 9;
+                optional int64 ntz (TIMESTAMP(MICROS,false)) = 10;
+                optional int32 small (DECIMAL(5,2)) = 11;
+                optional fixed_len_byte_array(16) large (DECIMAL(30,3)) = 12;
+                optional group nested (LIST) = 13 { repeated group list { optional group element = 14 {
+                  optional int64 x = 15;
+                  optional group y (MAP) = 16 { repeated group key_value {
+                    required binary key (STRING) = 17;
+                    optional group value (LIST) = 18 { repeated group list { optional int64 element = 19; } }
+                  } }
+                } } }
+              }""");
     }
     assertThat(queryRows("SELECT string(min(day)) FROM t")).containsExactly("1582-10-01");
     assertThat(queryRows("SELECT DISTINCT _file FROM t")).contains(location);
