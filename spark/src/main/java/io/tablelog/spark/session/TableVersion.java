@@ -2,9 +2,12 @@ package io.tablelog.spark.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -70,8 +73,13 @@ public record TableVersion(
     return !timeTravel && getTableId().equals(target.getTableId());
   }
 
-  public boolean hasRowIds() {
-    return snapshot.getFormatVersion() >= 2;
+  /**
+   * Returns whether every row that may match {@code predicate} has an id. During an upgrade, or
+   * after an interrupted one, a table of format version 2 has files without ids.
+   */
+  public boolean hasRowIds(Predicate predicate) {
+    return snapshot.getFormatVersion() >= 2
+        && Iterables.all(snapshot.iterateFiles(predicate), DataFile::hasLineage);
   }
 
   public Schema getSchema() {

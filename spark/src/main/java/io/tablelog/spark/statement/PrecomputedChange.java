@@ -1,9 +1,11 @@
 package io.tablelog.spark.statement;
 
 import com.google.common.collect.Streams;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.HiddenColumn;
+import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.engine.Clause;
 import io.tablelog.spark.engine.RowChange;
@@ -174,18 +176,21 @@ final class PrecomputedChange {
   /** Row ids are the better address, because they stay valid if compaction moves the rows. */
   private Expression matchAddresses(TableVersion version) {
     Schema schema = version.getSchema();
-    Stream<Expression> pruningConjuncts =
-        Expressions.splitConjuncts(getRowFilter()).stream()
-            .filter(
-                conjunct ->
-                    Expressions.readsOnly(conjunct, target) && !needsQuery(conjunct, schema));
+    Expression pruningFilter =
+        Expressions.combineConjuncts(
+            Expressions.splitConjuncts(getRowFilter()).stream()
+                .filter(
+                    conjunct ->
+                        Expressions.readsOnly(conjunct, target) && !needsQuery(conjunct, schema)));
+    Predicate changeable =
+        new RowCondition(schema, pruningFilter).convertConservatively(version.getCommittedSchema());
     Stream<Expression> equalities =
-        (version.hasRowIds()
+        (version.hasRowIds(changeable)
                 ? Stream.of(HiddenColumn.ROW_ID)
                 : Stream.of(HiddenColumn.FILE, HiddenColumn.POSITION))
             .map(column -> getColumn(column, schema))
             .map(column -> new EqualTo(column, addSourceColumn(column)));
-    return Expressions.combineConjuncts(Stream.concat(pruningConjuncts, equalities));
+    return new And(pruningFilter, Expressions.combineConjuncts(equalities));
   }
 
   /** Returns a condition that holds for every target row that changes. */

@@ -82,17 +82,21 @@ public final class StatementRunner {
     RowChange change =
         Subqueries.substituteConstants(
             Commands.convertCommand(fixedCommand, target.getSchema()), reads);
-    return new SparkStatement(target, decomposeChange(change), reads, List.of());
+    return new SparkStatement(
+        target, decomposeChange(change, transaction.getSnapshot().getVersion()), reads, List.of());
   }
 
-  private RowChange decomposeChange(RowChange change) {
+  private RowChange decomposeChange(RowChange change, long readVersion) {
     Schema schema = target.getSchema();
     if (!PrecomputedChange.isRequired(change, schema)) {
       return change;
     }
     return Subqueries.convertToMerge(change)
         .filter(merge -> !PrecomputedChange.isRequired(merge, schema))
-        .orElseGet(() -> PrecomputedChange.convertToMerge(change, target));
+        .orElseGet(
+            () ->
+                PrecomputedChange.convertToMerge(
+                    change, target.withSnapshot(target.table().getSnapshotAt(readVersion))));
   }
 
   /**
