@@ -56,7 +56,11 @@ public final class StorageNodeCommand implements Callable<Integer> {
           "-XX:ParallelGCThreads=4",
           "-XX:GCTimeRatio=99",
           "-XX:MaxHeapFreeRatio=100",
-          "-XX:+UseTransparentHugePages");
+          "-XX:+UseTransparentHugePages",
+          // The compilers of all nodes share one machine; see journal/server-jvm.md.
+          "-XX:MaxInlineLevel=5",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=500");
 
   /** A node of a large cluster gets too few requests to repay G1's memory or C2's CPU time. */
   private static final List<String> LARGE_CLUSTER_JVM_OPTIONS =
