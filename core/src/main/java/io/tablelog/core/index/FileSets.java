@@ -66,10 +66,8 @@ public final class FileSets {
    */
   public static CompletableFuture<LoadedSet> loadVerified(FileSet set, PartStore store) {
     if (set.getPartsCount() == 0) {
-      return Work.computeValue(
-          store.getScheduler().getBackgroundExecutor(),
-          set.getInlineFiles().size() > 256 << 10,
-          () -> checkSet(set, List.of()));
+      return Work.computeUrgently(
+          store, set.getInlineFiles().size() > 256 << 10, () -> checkSet(set, List.of()));
     }
     return Futures.mapConcurrently(
             set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))

@@ -1,67 +1,72 @@
 package io.tablelog.core.runtime;
 
-import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** A thread pool with three priorities. A task is passed for a bounded time, so none starves. */
+/**
+ * A thread pool with three priorities. Each gets at least a fixed share of the turns, so none
+ * starves.
+ */
 final class BackgroundPool implements Executor {
-  static final Duration MAX_YIELD = Duration.ofSeconds(1);
+  /** While a lower priority has tasks, a higher one leaves it every third turn. */
+  private static final int TURNS_PER_YIELD = 3;
 
-  /** How long other tasks yield to scans. A checkpoint has hundreds of consecutive steps. */
-  private static final Duration MAX_YIELD_TO_SCANS = Duration.ofMillis(50);
+  private static final class TaskQueue {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final @Nullable TaskQueue lower;
+    private int turnNumber;
 
-  private record QueuedTask(long dueNanos, long number, Runnable task)
-      implements Runnable, Comparable<QueuedTask> {
-    @Override
-    public void run() {
-      task.run();
+    TaskQueue(@Nullable TaskQueue lower) {
+      this.lower = lower;
     }
 
-    @Override
-    public int compareTo(QueuedTask other) {
-      return dueNanos == other.dueNanos
-          ? Long.compare(number, other.number)
-          : Long.signum(dueNanos - other.dueNanos);
+    boolean hasTask() {
+      return !tasks.isEmpty() || (lower != null && lower.hasTask());
+    }
+
+    Runnable removeTask() {
+      if (lower == null || !lower.hasTask()) {
+        return tasks.remove();
+      }
+      turnNumber = tasks.isEmpty() ? 0 : (turnNumber + 1) % TURNS_PER_YIELD;
+      return turnNumber == 0 ? lower.removeTask() : tasks.remove();
     }
   }
 
+  private final TaskQueue background = new TaskQueue(null);
+  private final TaskQueue scans = new TaskQueue(background);
+  private final TaskQueue urgent = new TaskQueue(scans);
   private final Executor threads;
-  private final LongSupplier nanoClock;
-  private final AtomicLong taskCount = new AtomicLong();
 
-  BackgroundPool(int threadCount, ThreadFactory threadFactory, LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
-    threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(),
-            threadFactory);
+  BackgroundPool(int threadCount, ThreadFactory threadFactory) {
+    threads = Executors.newFixedThreadPool(threadCount, threadFactory);
   }
 
   @Override
   public void execute(Runnable task) {
-    queueTask(MAX_YIELD.toNanos(), task);
+    queueTask(background, task);
   }
 
   void executeScan(Runnable task) {
-    queueTask(MAX_YIELD.minus(MAX_YIELD_TO_SCANS).toNanos(), task);
+    queueTask(scans, task);
   }
 
   void executeUrgently(Runnable task) {
-    queueTask(0, task);
+    queueTask(urgent, task);
   }
 
-  private void queueTask(long yieldNanos, Runnable task) {
-    threads.execute(
-        new QueuedTask(nanoClock.getAsLong() + yieldNanos, taskCount.getAndIncrement(), task));
+  private void queueTask(TaskQueue queue, Runnable task) {
+    synchronized (this) {
+      queue.tasks.add(task);
+    }
+    threads.execute(() -> removeNextTask().run());
+  }
+
+  private synchronized Runnable removeNextTask() {
+    return urgent.removeTask();
   }
 }

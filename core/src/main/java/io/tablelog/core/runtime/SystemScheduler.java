@@ -24,7 +24,7 @@ public final class SystemScheduler implements Scheduler {
       new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
   private final ThreadPoolExecutor foreground = createForegroundPool();
   private final BackgroundPool background =
-      new BackgroundPool(countThreads(2), createThreadFactory("background"), System::nanoTime);
+      new BackgroundPool(countThreads(2), createThreadFactory("background"));
   private final Executor readCallbacks =
       new CallbackPool(countThreads(1), createThreadFactory("read-callback"), timer);
   private final Executor commitCallbacks =

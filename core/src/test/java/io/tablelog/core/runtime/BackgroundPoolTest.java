@@ -6,27 +6,32 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 final class BackgroundPoolTest {
   @Test
-  void runsUrgentTasksBeforeThoseThatHaveNotWaitedLong() {
-    AtomicLong nanos = new AtomicLong();
-    BackgroundPool pool =
-        new BackgroundPool(1, new ThreadFactoryBuilder().setDaemon(true).build(), nanos::get);
+  void runsTasksByPriorityAndLeavesEveryThirdTurnToLowerOnes() {
+    BackgroundPool pool = new BackgroundPool(1, new ThreadFactoryBuilder().setDaemon(true).build());
     List<String> order = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> started = new CompletableFuture<>();
     CompletableFuture<Void> gate = new CompletableFuture<>();
-    pool.execute(gate::join);
+    pool.execute(
+        () -> {
+          started.complete(null);
+          gate.join();
+        });
+    started.join();
 
-    pool.execute(() -> order.add("old"));
-    nanos.addAndGet(BackgroundPool.MAX_YIELD.toNanos());
-    CompletableFuture<Void> last = CompletableFuture.runAsync(() -> order.add("new"), pool);
-    pool.executeUrgently(() -> order.add("urgent-1"));
-    pool.executeUrgently(() -> order.add("urgent-2"));
+    for (int index = 0; index < 3; index++) {
+      pool.execute(() -> order.add("other"));
+      pool.executeScan(() -> order.add("scan"));
+      pool.executeUrgently(() -> order.add("urgent"));
+    }
+    CompletableFuture<Void> last = CompletableFuture.runAsync(() -> {}, pool);
     gate.complete(null);
     last.join();
 
-    assertThat(order).containsExactly("old", "urgent-1", "urgent-2", "new");
+    assertThat(String.join(" ", order))
+        .isEqualTo("urgent urgent scan urgent scan other scan other other");
   }
 }
