@@ -1,5 +1,6 @@
 package io.tablelog.verification;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Latency bounds of a table whose server is busy, on virtual time. */
 class BusyServerTest extends ScenarioTest {
@@ -48,6 +51,15 @@ class BusyServerTest extends ScenarioTest {
       assertThat(result).isCompleted();
     }
     assertThat(stopStreams()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "short", "a wrong checksum"})
+  void isNotDelayedByAMalformedInboxSlot(String content) {
+    storage.objects.putObject(StoredTable.PREFIX + "log/inbox/0", content.getBytes(UTF_8)).join();
+    startStreams();
+    loop.advanceTime(Duration.ofSeconds(5));
+    assertThat(stopStreams()).isLessThan(Duration.ofMillis(500));
   }
 
   @Test

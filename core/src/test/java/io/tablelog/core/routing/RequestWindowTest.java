@@ -21,6 +21,7 @@ class RequestWindowTest {
   private final Deque<Request> running = new ArrayDeque<>();
   private final List<String> startedNames = new ArrayList<>();
   private final List<String> rejectedNames = new ArrayList<>();
+  private boolean completesAtOnce;
 
   @Test
   void startsABurstInArrivalOrderAsSlotsBecomeFree() {
@@ -136,6 +137,19 @@ class RequestWindowTest {
     assertThat(running).hasSize(RequestWindow.MAX_RESPONSE_BYTE_COUNT / pageByteCount + 1);
   }
 
+  @Test
+  void drainsRequestsThatCompleteAtOnceWithoutRecursion() {
+    int requestCount = 100_000;
+    RequestWindow window = new RequestWindow(scheduler, new AtomicInteger(requestCount));
+    window.setSize(1);
+    submitCopies(window, "read", requestCount);
+    completesAtOnce = true;
+
+    finishOldestRequest();
+
+    assertThat(startedNames).hasSize(requestCount);
+  }
+
   private void drainOldBacklog(RequestWindow window) {
     window.setSize(1);
     submitRequests(window, false, "running", "backlog");
@@ -183,8 +197,12 @@ class RequestWindowTest {
 
     @Override
     public void startRequest() {
-      running.add(this);
       startedNames.add(name);
+      if (completesAtOnce) {
+        window.removeRequest(this);
+      } else {
+        running.add(this);
+      }
     }
 
     @Override

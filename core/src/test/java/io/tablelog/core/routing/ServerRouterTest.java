@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableService;
@@ -354,6 +355,39 @@ class ServerRouterTest {
     scheduler.runFor(Duration.ofSeconds(6));
     assertThat(backlog).allMatch(CompletableFuture::isDone);
     assertThat(servers).extracting(server -> server.commits.size()).containsExactly(1001, 0, 0);
+  }
+
+  @Test
+  void failsEachWaitingRequestAtItsOwnTimeoutWithoutSendingIt() {
+    servers.get(0).window = 1;
+    assertThat(commitWithin(65)).isEqualTo(0);
+    servers.get(0).commits.clear();
+    List<CompletableFuture<CommitResponse>> backlog =
+        Stream.generate(() -> service.submitCommit(COMMIT)).limit(100).toList();
+    TableService shortTimeout = router.createService(scheduler, Duration.ofSeconds(2), () -> "");
+
+    CompletableFuture<CommitResponse> first = shortTimeout.submitCommit(COMMIT);
+    scheduler.runFor(Duration.ofSeconds(1));
+    CompletableFuture<CommitResponse> second = shortTimeout.submitCommit(COMMIT);
+
+    assertThatThrownBy(() -> awaitResult(first, 1000)).hasMessageContaining("timeout of 2000 ms");
+    assertThat(second).isNotDone();
+    assertThatThrownBy(() -> awaitResult(second, 1000)).hasMessageContaining("timeout of 2000 ms");
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(servers.get(0).commits).hasSameSizeAs(backlog);
+  }
+
+  @Test
+  void keepsTheReadBacklogOfOneServerFromTheOthers() {
+    servers.forEach(server -> server.window = 1);
+    TableService busyReader = createService();
+    long busyServerId = readWithin(busyReader, 65);
+
+    List<CompletableFuture<ReadResponse>> backlog =
+        Stream.generate(() -> busyReader.readSnapshot(READ)).limit(100).toList();
+
+    assertThat(readWithin(createService(), 65)).isNotEqualTo(busyServerId);
+    assertThat(backlog).filteredOn(CompletableFuture::isDone).hasSize(1);
   }
 
   @Test
