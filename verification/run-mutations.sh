@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Applies each seeded bug to a copy of the sources, and fails unless the simulation detects it.
 # Usage: run-mutations.sh [NAME...], where verification/mutations/NAME.patch exists.
+# A patch named overload-* runs against the overload simulation.
 set -euo pipefail
 source "$(dirname "$0")/build-class-path.sh"
 max_seed_count=20000
@@ -12,6 +13,7 @@ trap 'rm -rf "$work_directory"' EXIT
 find_failing_seed() {
   # shellcheck disable=SC2086 # JAVA_OPTIONS holds several words.
   { java -XX:+UseParallelGC -Xmx4g ${JAVA_OPTIONS:-} -Dsimulation.stopAtFailure=true \
+    -Dsimulation.overload="$is_overload" \
     -cp "$1:$class_path" "${SEED_RUNNER:-io.tablelog.verification.SimulationRunner}" "$2" "$3" || true; } \
     > "$work_directory/output" 2> /dev/null
   grep -m 1 '^seed ' "$work_directory/output"
@@ -27,6 +29,7 @@ fi
 missed_count=0
 for name in "${names[@]}"; do
   patch_file="$PWD/$module/mutations/$name.patch"
+  [[ $name == overload-* ]] && is_overload=true || is_overload=false
   copy="$work_directory/$name"
   mkdir -p "$copy/classes"
   sed -n 's|^--- a/||p' "$patch_file" | tar -cf - -T - | tar -xf - -C "$copy"

@@ -2,9 +2,11 @@ package io.tablelog.verification;
 
 import io.tablelog.client.AsyncCatalog;
 import io.tablelog.client.ClientSettings;
+import io.tablelog.core.admission.AdmissionControl;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.engine.TableEngine;
@@ -14,6 +16,7 @@ import io.tablelog.core.routing.RoutingSettings;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +27,7 @@ import java.util.function.UnaryOperator;
 final class Cluster {
   static final String TABLE = "t";
 
-  record Server(Node node, EnginePool engines) {}
+  record Server(Node node, EnginePool engines, AdmissionControl admission) {}
 
   /**
    * A client process.
@@ -38,7 +41,11 @@ final class Cluster {
     }
 
     CompletableFuture<CleanupResult> runCleanup(CleanupOptions options) {
-      return Cleaner.runPass(getEngine(), service, TABLE, node, options);
+      return runCleanup(options, StepLimits.DEFAULT);
+    }
+
+    CompletableFuture<CleanupResult> runCleanup(CleanupOptions options, StepLimits stepLimits) {
+      return Cleaner.runPass(getEngine(), service, TABLE, node, options, stepLimits);
     }
   }
 
@@ -48,6 +55,9 @@ final class Cluster {
   final Map<String, Server> servers = new TreeMap<>();
   Supplier<Delivery> networkPolicy = () -> Delivery.NORMAL;
 
+  /** The leases that clients have opened through a {@link RestrictedService}. */
+  final Map<Long, String> principalsByLeaseId = new LinkedHashMap<>();
+
   /** Whether all commits go to committers that know every hold. */
   boolean keepsHolds;
 
@@ -56,6 +66,8 @@ final class Cluster {
   long checkpointObjectCount = 16;
   long cacheByteCount = 16 << 20;
   int partByteCount = 2048;
+  int maxPendingCount = 16_384;
+  Duration serverTaskCost = Duration.ZERO;
 
   Cluster(long seed) {
     loop = new EventLoop(seed);
@@ -66,7 +78,9 @@ final class Cluster {
   /** Starts a server with empty caches, which replaces any earlier one at {@code address}. */
   Server startServer(String address) {
     Node node = new Node(loop, address);
-    Server server = new Server(node, createEngines(node, address));
+    node.processor.taskCost = serverTaskCost;
+    AdmissionControl admission = new AdmissionControl(node, maxPendingCount, 64 << 20);
+    Server server = new Server(node, createEngines(node, address), admission);
     servers.put(address, server);
     return server;
   }

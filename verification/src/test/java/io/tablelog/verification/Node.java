@@ -14,6 +14,7 @@ final class Node implements Scheduler {
   private static final long MAX_BACKGROUND_DELAY_NANOS = 20_000_000;
 
   final String name;
+  final Processor processor;
   Duration clockOffset = Duration.ZERO;
   boolean cutOffFromStorage;
   boolean cutOffFromNetwork;
@@ -30,6 +31,7 @@ final class Node implements Scheduler {
   Node(EventLoop loop, String name) {
     this.loop = loop;
     this.name = name;
+    this.processor = new Processor(loop);
     this.nanoOrigin = loop.random.nextLong();
   }
 
@@ -85,14 +87,14 @@ final class Node implements Scheduler {
         delay,
         () -> {
           if (!cancelled[0]) {
-            runTask(task);
+            processor.submitTask(() -> runTask(task));
           }
         });
     return () -> cancelled[0] = true;
   }
 
   private void scheduleNanos(long delayNanos, Runnable task) {
-    loop.scheduleNanos(delayNanos, () -> runTask(task));
+    loop.scheduleNanos(delayNanos, () -> processor.submitTask(() -> runTask(task)));
   }
 
   private void runTask(Runnable task) {

@@ -2,12 +2,15 @@ package io.tablelog.verification;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
 import io.tablelog.client.ScanPlan;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
@@ -41,7 +44,8 @@ final class Operations {
     CHECKPOINT(1),
     UPGRADE(1),
     DROP(1),
-    REPLACE(1);
+    REPLACE(1),
+    CHANGE_FOREIGN_LEASE(1);
 
     final int weight;
 
@@ -88,6 +92,7 @@ final class Operations {
               : table.travelToVersion(drawFilter(), drawVersion());
       case READ_CHANGES -> readChanges();
       case FIND_BATCH -> table.checkBatchLookup(batch);
+      case CHANGE_FOREIGN_LEASE -> changeForeignLease();
       case ALTER -> alterTable();
       case CHECKPOINT -> table.client.getEngine().writeCheckpoint();
       case UPGRADE -> table.table.upgradeFormat().thenRun(this::checkNumbering);
@@ -213,6 +218,26 @@ final class Operations {
             new ReplacementJob(cluster, table.client, drawFilter(), loop.drawDuration(tick))
                 .replaceTable(batch);
     return job.get().thenCompose(unused -> runSometimes(job));
+  }
+
+  /** Tries to renew or close the newest lease of another principal, which must be denied. */
+  private CompletableFuture<?> changeForeignLease() {
+    String principal = table.client.node().name;
+    long leaseId =
+        Iterables.getLast(
+            Maps.filterValues(cluster.principalsByLeaseId, owner -> !owner.equals(principal))
+                .keySet(),
+            0L);
+    if (leaseId == 0) {
+      return completedFuture(null);
+    }
+    CommitRequest.Builder request = CommitRequest.newBuilder().setTable(Cluster.TABLE);
+    if (loop.drawChance(0.5)) {
+      request.getRecordBuilder().getRenewLeaseBuilder().setLeaseId(leaseId);
+    } else {
+      request.getRecordBuilder().getCloseLeaseBuilder().setLeaseId(leaseId);
+    }
+    return table.client.service().submitCommit(request.build());
   }
 
   private CompletableFuture<?> travelToTime() {

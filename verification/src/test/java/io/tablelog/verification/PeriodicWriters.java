@@ -20,6 +20,10 @@ final class PeriodicWriters {
     final List<Committed> results = new ArrayList<>();
     int startedCount;
 
+    boolean isFinished() {
+      return results.size() == startedCount;
+    }
+
     Duration getPercentile(int percent) {
       return Duration.ofNanos(
           (long)

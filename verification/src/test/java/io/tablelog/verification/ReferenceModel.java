@@ -8,12 +8,14 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,6 +96,7 @@ final class ReferenceModel {
   private final Map<String, Intent> intents = new HashMap<>();
 
   private final List<Stamp> stamps = new ArrayList<>();
+  private final Set<Long> receiptIds = new HashSet<>();
   private long sequence;
 
   ReferenceModel(EventLoop loop, SimulatedStorage storage) {
@@ -115,6 +118,10 @@ final class ReferenceModel {
 
   long getSequence() {
     return sequence;
+  }
+
+  int countReceipts() {
+    return receiptIds.size();
   }
 
   Version getHead() {
@@ -206,6 +213,10 @@ final class ReferenceModel {
         format.applyRecord(record, getHead().number());
       }
       format.checkObject(object);
+      for (InboxReceipt receipt : object.getInboxReceiptsList()) {
+        loop.checkInvariant(
+            receiptIds.add(receipt.getRequestId()), "a stored request landed twice", sequence);
+      }
       stamps.add(new Stamp(object.getTimestampMs(), getHead().number()));
     } catch (RuntimeException failure) {
       loop.reportViolation("P1: log object " + sequence + " names an unreadable object", failure);

@@ -1,105 +1,124 @@
 package io.tablelog.verification;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tablelog.core.message.ChangesRequest;
-import io.tablelog.core.message.ChangesResponse;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
-import io.tablelog.core.message.ConflictResponse;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.admission.AdmissionControl.Permit;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
-import io.tablelog.core.service.TableBackend;
+import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** The network path from a client to whichever process currently has a server's address. */
+/**
+ * The network path from a client to whichever process currently has a server's address. Like the
+ * real transport, it applies the server's admission control, and carries windows and cancellations.
+ */
 record SimulatedConnection(
     Cluster cluster, Node client, String address, UnaryOperator<TableService> decorator)
-    implements ServerConnection, TableBackend {
+    implements ServerConnection {
   private static final Duration DEADLINE = Duration.ofSeconds(30);
   private static final Duration MAX_LATENCY = Duration.ofMillis(4);
   private static final Duration MAX_SLOW_LATENCY = Duration.ofSeconds(3);
 
   @Override
   public CompletableFuture<Void> pingServer(Duration timeout) {
-    return sendCall(service -> completedFuture(null));
+    return sendCall(RequestContext.NONE, (server, permit) -> completedFuture(null));
   }
 
   @Override
-  public CompletableFuture<CommitResponse> submitCommit(
-      CommitRequest request, RequestContext context) {
-    return sendCall(service -> service.submitCommit(request));
+  public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+    return sendCall(context, (server, permit) -> admitRequest(server, request, permit));
   }
 
-  @Override
-  public CompletableFuture<ConflictResponse> checkConflicts(
-      CommitRequest request, RequestContext context) {
-    return sendCall(service -> service.checkConflicts(request));
+  private <R> CompletableFuture<R> admitRequest(
+      Cluster.Server server, TableRequest<R> request, Permit permit) {
+    int byteCount = request.message().getSerializedSize();
+    if (!permit.tryExecute(request.getRequestClass(), request.getTable(), byteCount)) {
+      return failedFuture(new ServiceException(Code.OVERLOADED, address + " is overloaded"));
+    }
+    server.node().processor.chargeWork(Processor.Work.ADMITTED_CALL);
+    return decorator.apply(server.engines()).sendRequest(request, permit);
   }
 
-  @Override
-  public CompletableFuture<ReadResponse> readSnapshot(ReadRequest request, RequestContext context) {
-    return sendCall(service -> service.readSnapshot(request));
-  }
-
-  @Override
-  public CompletableFuture<ChangesResponse> readChanges(
-      ChangesRequest request, RequestContext context) {
-    return sendCall(service -> service.readChanges(request));
-  }
-
-  private <T> CompletableFuture<T> sendCall(Function<TableService, CompletableFuture<T>> call) {
+  private <T> CompletableFuture<T> sendCall(
+      RequestContext context, BiFunction<Cluster.Server, Permit, CompletableFuture<T>> call) {
     EventLoop loop = cluster.loop;
     Cluster.Server server = cluster.servers.get(address);
+    Node node = server.node();
     CompletableFuture<T> response = new CompletableFuture<>();
     // The connection to a crashed process is refused at once.
     Scheduler.Cancellable deadline =
         client.scheduleTask(
-            server.node().isCrashed() ? MAX_LATENCY : DEADLINE,
+            node.isCrashed() ? MAX_LATENCY : DEADLINE,
             () ->
                 response.completeExceptionally(
-                    new ServiceException(
-                        ServiceException.Code.SERVER_UNAVAILABLE, "No answer from " + address)));
+                    new ServiceException(Code.SERVER_UNAVAILABLE, "No answer from " + address)));
+    context.addCancellationListener(
+        () -> response.completeExceptionally(ServiceException.createCancellation()));
+    Function<Permit, CompletableFuture<T>> receiveCall =
+        permit -> {
+          node.processor.chargeWork(Processor.Work.RECEIVED_CALL);
+          return call.apply(server, permit).whenComplete((value, failure) -> permit.close());
+        };
+    // No cancellation reaches such a copy, so it may land after its caller has moved on.
+    Runnable unansweredCall =
+        () -> {
+          var unused = receiveCall.apply(createPermit(server));
+        };
     Delivery delivery =
-        client.cutOffFromNetwork || server.node().cutOffFromNetwork
+        client.cutOffFromNetwork || node.cutOffFromNetwork
             ? Delivery.LOST_REQUEST
             : cluster.networkPolicy.get();
-    Runnable ignoredCall =
-        () ->
-            Futures.observeOutcome(call.apply(decorator.apply(server.engines())), r -> {}, f -> {});
     switch (delivery) {
       case LOST_REQUEST -> {}
-      case LOST_RESPONSE -> server.node().scheduleTask(loop.drawDuration(MAX_LATENCY), ignoredCall);
-      case HELD ->
-          cluster.storage.heldRequestListener.accept(() -> server.node().execute(ignoredCall));
+      case LOST_RESPONSE -> sendMessage(node, unansweredCall);
+      case HELD -> cluster.storage.heldRequestListener.accept(() -> node.execute(unansweredCall));
       case NORMAL, DUPLICATED, SLOW_RESPONSE -> {
         if (delivery == Delivery.DUPLICATED) {
-          server.node().scheduleTask(loop.drawDuration(MAX_LATENCY), ignoredCall);
+          sendMessage(node, unansweredCall);
         }
         Duration returnLatency =
             loop.drawDuration(delivery == Delivery.SLOW_RESPONSE ? MAX_SLOW_LATENCY : MAX_LATENCY);
-        server
-            .node()
-            .scheduleTask(
-                loop.drawDuration(MAX_LATENCY),
-                () ->
-                    Futures.observeOutcome(
-                        call.apply(decorator.apply(server.engines())),
-                        value -> client.scheduleTask(returnLatency, () -> response.complete(value)),
-                        failure ->
-                            client.scheduleTask(
-                                returnLatency, () -> response.completeExceptionally(failure))));
+        Permit permit = createPermit(server);
+        context.addCancellationListener(() -> sendMessage(node, permit::cancelRequest));
+        sendMessage(
+            node,
+            () ->
+                returnAnswer(receiveCall.apply(permit), returnLatency, permit, context, response));
       }
     }
     return response.whenComplete((value, failure) -> deadline.cancelTask());
+  }
+
+  private <T> void returnAnswer(
+      CompletableFuture<T> answer,
+      Duration latency,
+      Permit permit,
+      RequestContext context,
+      CompletableFuture<T> response) {
+    Runnable receiveAnswer =
+        () -> {
+          context.advertiseWindow(permit.getWindow());
+          Futures.observeOutcome(answer, response::complete, response::completeExceptionally);
+        };
+    var unused =
+        answer.whenComplete((value, failure) -> client.scheduleTask(latency, receiveAnswer));
+  }
+
+  private void sendMessage(Node receiver, Runnable effect) {
+    receiver.scheduleTask(cluster.loop.drawDuration(MAX_LATENCY), effect);
+  }
+
+  private Permit createPermit(Cluster.Server server) {
+    return server.admission().createPermit(client.name, () -> {});
   }
 }

@@ -3,7 +3,9 @@ package io.tablelog.verification;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,10 +14,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** One seeded run: servers, workers and cleaners under faults, and then the final checks. */
 final class Simulation {
-  private static final Duration TRIGGER_JITTER = Duration.ofMillis(300);
+  private static final List<StepLimits> STEP_LIMITS =
+      List.of(StepLimits.DEFAULT, new StepLimits(1, 1, 1, 1), new StepLimits(4, 2, 3, 2));
 
   final Cluster cluster;
   final SimulationSettings settings;
@@ -25,6 +29,9 @@ final class Simulation {
 
   private final EventLoop loop;
   private final FaultInjector faults;
+
+  /** A small jitter makes direct writers contend, and so use the inbox. */
+  private final Duration triggerJitter;
 
   /** For each process, the action that starts another with the same role. */
   private final Map<Node, Runnable> starters = new LinkedHashMap<>();
@@ -37,11 +44,14 @@ final class Simulation {
     loop = cluster.loop;
     settings = SimulationSettings.drawSettings(loop);
     faults = new FaultInjector(this);
+    triggerJitter = Duration.ofMillis(loop.drawElement(List.of(20, 300)));
     cluster.keepsHolds = settings.keepsHolds();
     cluster.leaseTimeout = settings.tick().multipliedBy(5);
     cluster.checkpointObjectCount = loop.drawElement(List.of(6L, 16L, 64L));
     cluster.cacheByteCount = loop.drawElement(List.of(16_000L, 200_000L, 16_000_000L));
     cluster.partByteCount = loop.drawElement(List.of(256, 2048, 1 << 20));
+    cluster.maxPendingCount = loop.drawElement(List.of(16, 16_384));
+    cluster.serverTaskCost = Duration.ofNanos(loop.drawElement(List.of(0, 0, 100_000)));
     cluster.model.protection.minimumRetention = settings.retention();
   }
 
@@ -58,11 +68,11 @@ final class Simulation {
       Worker.Job job = new Worker.Job("writer-" + index);
       startClient(
           job.writerId,
-          settings.oldClientRatio(),
+          () -> drawWorkerDecorator(job.writerId),
           client -> new Worker(this, client, job)::runStep);
     }
     for (int index = 0; index < settings.cleanerCount(); index++) {
-      startClient("cleaner-" + index, 0, client -> () -> runCleanup(client));
+      startClient("cleaner-" + index, UnaryOperator::identity, client -> () -> runCleanup(client));
     }
     faults.startFaults();
     loop.advanceTime(settings.tick().multipliedBy(settings.tickCount()));
@@ -75,6 +85,7 @@ final class Simulation {
     if (settings.oldClientRatio() > 0) {
       statistics.add(cluster.model.format.isUpgraded() ? "upgraded tables" : "version 1 tables");
     }
+    statistics.add("inbox receipts", cluster.model.countReceipts());
     statistics.add("versions", (int) cluster.model.getHead().number());
     return this;
   }
@@ -108,18 +119,22 @@ final class Simulation {
     creator.node().crashNode();
   }
 
+  private UnaryOperator<TableService> drawWorkerDecorator(String principal) {
+    boolean isOld = loop.drawChance(settings.oldClientRatio());
+    return service ->
+        new RestrictedService(
+            cluster, principal, isOld ? new OldClientService(cluster, service) : service);
+  }
+
   private void startClient(
       String name,
-      double oldClientRatio,
+      Supplier<UnaryOperator<TableService>> decorators,
       Function<Cluster.Client, Supplier<CompletableFuture<Void>>> role) {
     boolean usesServers = !loop.drawChance(settings.directRatio());
-    Cluster.Client client =
-        loop.drawChance(oldClientRatio)
-            ? cluster.startOldClient(name, usesServers)
-            : cluster.startClient(name, usesServers);
+    Cluster.Client client = cluster.startClient(name, usesServers, decorators.get());
     Node node = client.node();
     Supplier<CompletableFuture<Void>> step = role.apply(client);
-    registerNode(node, () -> startClient(name, oldClientRatio, role));
+    registerNode(node, () -> startClient(name, decorators, role));
     busyClients.add(node);
     Futures.observeOutcome(
         Futures.repeatStep(() -> waitForTick(node).thenCompose(unused -> runStep(step))),
@@ -150,7 +165,7 @@ final class Simulation {
     return client
         .node()
         .completeAfter(loop.drawDuration(Duration.ofSeconds(1)))
-        .thenCompose(unused -> client.runCleanup(options))
+        .thenCompose(unused -> client.runCleanup(options, loop.drawElement(STEP_LIMITS)))
         .thenAccept(
             result -> {
               statistics.add("deleted objects", (int) result.countDeletedObjects());
@@ -161,7 +176,7 @@ final class Simulation {
   private CompletableFuture<Void> waitForTick(Node node) {
     long tickNanos = settings.tick().toNanos();
     return node.completeAfter(
-        loop.drawDuration(TRIGGER_JITTER).plusNanos(tickNanos - loop.getNanoTime() % tickNanos));
+        loop.drawDuration(triggerJitter).plusNanos(tickNanos - loop.getNanoTime() % tickNanos));
   }
 
   private void registerNode(Node node, Runnable starter) {

@@ -8,7 +8,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
-/** Runs a range of seeds on all cores. Arguments: the first seed and the number of seeds. */
+/**
+ * Runs a range of seeds on all cores. Arguments: the first seed and the number of seeds. The system
+ * property {@code simulation.overload} selects {@link OverloadSimulation}.
+ */
 public final class SimulationRunner {
   private static final int REPORTED_FAILURE_COUNT = 15;
 
@@ -33,10 +36,9 @@ public final class SimulationRunner {
               }
               long seed = nextSeed.getAndIncrement();
               try {
-                Simulation simulation = new Simulation(seed).runSimulation();
-                statistics.addAll(simulation.statistics);
-                eventCount.addAndGet(simulation.cluster.loop.getEventCount());
-                traceHash.addAndGet(simulation.cluster.loop.getTraceHash());
+                EventLoop loop = runSeed(seed, statistics).loop;
+                eventCount.addAndGet(loop.getEventCount());
+                traceHash.addAndGet(loop.getTraceHash());
               } catch (AssertionError | RuntimeException failure) {
                 failures.put(seed, failure);
               }
@@ -54,5 +56,14 @@ public final class SimulationRunner {
         "%d of %d seeds failed; events=%d traceHash=%016x%n",
         failures.size(), nextSeed.get() - firstSeed, eventCount.get(), traceHash.get());
     System.exit(failures.isEmpty() ? 0 : 1);
+  }
+
+  private static Cluster runSeed(long seed, Multiset<String> statistics) {
+    if (Boolean.getBoolean("simulation.overload")) {
+      return new OverloadSimulation(seed).runSimulation().cluster;
+    }
+    Simulation simulation = new Simulation(seed).runSimulation();
+    statistics.addAll(simulation.statistics);
+    return simulation.cluster;
   }
 }

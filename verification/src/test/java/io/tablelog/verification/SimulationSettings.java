@@ -47,11 +47,14 @@ record SimulationSettings(
       }
     }
     boolean hasFaults = loop.drawChance(0.9);
+    int serverCount = loop.random.nextInt(4);
+    // A few direct writers rarely lose enough races to use the inbox.
+    boolean isContended = serverCount == 0 && loop.drawChance(0.25);
     return new SimulationSettings(
         tick,
         loop.random.nextInt(10, 30),
-        loop.random.nextInt(4),
-        loop.random.nextInt(2, 6),
+        serverCount,
+        isContended ? 12 : loop.random.nextInt(2, 6),
         loop.random.nextInt(1, 3),
         loop.drawElement(List.of(0.0, 0.0, 0.3)),
         loop.drawElement(List.of(0.0, 0.3)),

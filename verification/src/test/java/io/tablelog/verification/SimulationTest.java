@@ -24,6 +24,7 @@ class SimulationTest {
         .contains(
             "deleted objects",
             "expired leases",
+            "inbox receipts",
             "upgraded tables",
             "version 1 tables",
             "CommitConflictException",
@@ -38,6 +39,11 @@ class SimulationTest {
   @ValueSource(longs = {933, 1337, 1824, 5521, 7465, 21073, 1083275})
   void keepsThePromisesOnSeedsThatFailed(long seed) {
     assertThat(runSeed(seed).cluster.model.getHead().number()).isPositive();
+  }
+
+  @Test
+  void keepsItsThroughputUnderOverload() {
+    LongStream.range(0, 8).parallel().forEach(seed -> new OverloadSimulation(seed).runSimulation());
   }
 
   @Test

@@ -106,6 +106,7 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
 
   private <T> CompletableFuture<T> sendRequest(
       Method method, String key, Supplier<CompletableFuture<T>> effect) {
+    node.processor.chargeWork(Processor.Work.STORAGE_REQUEST);
     return storage.sendRequest(new Request(node, method, key), effect);
   }
 }

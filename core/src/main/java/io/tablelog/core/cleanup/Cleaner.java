@@ -55,9 +55,20 @@ public final class Cleaner {
       String tableName,
       Scheduler scheduler,
       CleanupOptions options) {
+    return runPass(engine, committer, tableName, scheduler, options, StepLimits.DEFAULT);
+  }
+
+  /** Like the other form, but records its progress after steps of {@code stepLimits}. */
+  public static CompletableFuture<CleanupResult> runPass(
+      TableEngine engine,
+      TableService committer,
+      String tableName,
+      Scheduler scheduler,
+      CleanupOptions options,
+      StepLimits stepLimits) {
     ObjectDeleter deleter = new ObjectDeleter(engine.getStore(), options.dryRun());
     CleanupContext context =
-        new CleanupContext(engine, committer, tableName, scheduler, options, deleter);
+        new CleanupContext(engine, committer, tableName, scheduler, options, stepLimits, deleter);
     return engine
         .confirmHead()
         .thenCompose(

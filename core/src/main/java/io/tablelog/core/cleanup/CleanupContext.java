@@ -33,6 +33,7 @@ record CleanupContext(
     String tableName,
     Scheduler scheduler,
     CleanupOptions options,
+    StepLimits stepLimits,
     ObjectDeleter deleter) {
   /** The number of storage requests or commits that one phase keeps in flight. */
   static final int CONCURRENCY = 32;

@@ -28,8 +28,6 @@ import java.util.concurrent.CompletableFuture;
  * earlier passes skipped because it was open.
  */
 final class ClosedLeaseSweep {
-  private static final int LEASES_PER_STEP = 2000;
-
   /** Listings are slow, and thousands of writers close about a hundred leases a second. */
   private static final int CONCURRENT_LEASE_COUNT = 256;
 
@@ -61,7 +59,7 @@ final class ClosedLeaseSweep {
             headSequence,
             file -> {
               pendingLeases.addAll(file.body().getClosedLeasesList());
-              return pendingLeases.size() < LEASES_PER_STEP
+              return pendingLeases.size() < context.stepLimits().leaseCount()
                   ? completedFuture(null)
                   : sweepPendingLeases(file.getSequence());
             })

@@ -23,8 +23,6 @@ import java.util.concurrent.CompletableFuture;
  * the log records. Steps overlap, because each is a sequence of about ten round trips.
  */
 final class ExpiredVersionSweep {
-  private static final int FILES_PER_STEP = 100_000;
-  private static final int CHECKPOINTS_PER_STEP = 1000;
   private static final int MAX_CONCURRENT_STEP_COUNT = 8;
 
   /** The paths of a step take about 20 MB, so all steps take under a third of the cache size. */
@@ -101,8 +99,8 @@ final class ExpiredVersionSweep {
     }
     nextStep.removedFiles().addRemovals(file, start.getVersion(), end.getVersion());
     boolean isFull =
-        nextStep.removedFiles().getFileCount() >= FILES_PER_STEP
-            || nextStep.publications().size() >= CHECKPOINTS_PER_STEP;
+        nextStep.removedFiles().getFileCount() >= context.stepLimits().fileCount()
+            || nextStep.publications().size() >= context.stepLimits().checkpointCount();
     return isFull && !isLast
         ? startStep(
             Retention.newBuilder()

@@ -27,8 +27,6 @@ record SweepProgress(Instant lastSweepTime, long retentionVersion, long leaseId)
 
   /** Stores the progress of one sweep as its leases finish, in any order. Thread-safe. */
   static final class Recorder {
-    private static final int PAGES_PER_WRITE = 256;
-
     private final CleanupContext context;
     private final SweepProgress start;
     private final NavigableSet<Long> unfinishedLeaseIds;
@@ -47,7 +45,9 @@ record SweepProgress(Instant lastSweepTime, long retentionVersion, long leaseId)
     synchronized CompletableFuture<Void> finishLease(long leaseId) {
       long firstLeaseId = unfinishedLeaseIds.first();
       unfinishedLeaseIds.remove(leaseId);
-      if (pageCount < PAGES_PER_WRITE || leaseId != firstLeaseId || context.options().dryRun()) {
+      if (pageCount < context.stepLimits().pageCount()
+          || leaseId != firstLeaseId
+          || context.options().dryRun()) {
         return completedFuture(null);
       }
       pageCount = 0;

@@ -28,6 +28,9 @@ public final class HeadProbe {
   /** The store is trusted to keep a new object this long. A lifecycle rule takes a day or more. */
   private static final Duration MINIMUM_OBJECT_LIFETIME = Duration.ofMinutes(1);
 
+  /** A busy log grows so far in this time that the hint and packs are worth their round trips. */
+  private static final Duration LONG_BACKLOG_PERIOD = Duration.ofSeconds(4);
+
   private static final Duration CHANGING_PERIOD = Duration.ofMillis(500);
   private static final Duration TYPICAL_OBJECT_INTERVAL = Duration.ofMillis(60);
   private static final int MAXIMUM_WINDOW_SIZE = 32;
@@ -155,7 +158,7 @@ public final class HeadProbe {
     if (mayMissGap()) {
       return follower.catchUpBeyondGaps();
     }
-    return windowSize < MAXIMUM_WINDOW_SIZE
+    return windowSize < MAXIMUM_WINDOW_SIZE || isConfirmedWithin(LONG_BACKLOG_PERIOD)
         ? follower.catchUp(windowSize)
         : follower.catchUpFromHint();
   }
