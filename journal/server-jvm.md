@@ -41,3 +41,17 @@ divide that half. Any heap option of the user's turns the sizing off, since a mi
 
 The choice is made by a small Java class that the launcher runs first, because the JVM already knows every kind of container limit, and
 `cluster up` needs the same rules. Percentages alone cannot express the fixed 256 MiB that a small container needs outside the heap.
+
+## The collector, and the cost at capacity
+
+A server with one core and a 2.8 GB heap ran `commit-overload-3x.json` once with each setting, at neighbouring commits. It committed 9,100 a second
+with G1, 9,700 with the serial collector, and 10,200 with the serial collector and full inlining. I had expected G1 to cost far more on one
+core, and had already written the exception. It stays the collector everywhere, because the serial one stops the server for each collection of the old generation:
+up to 0.7 s with only 512 MB. I did not measure Shenandoah again; [ten-times-load.md](ten-times-load.md) has its figures.
+
+## Local clusters
+
+With every process on eight cores, `burst-many-tables.json` left 4,547 of 224,000 appends unfinished when only the servers limited inlining.
+With the limits in the load generator and the storage nodes too, all finished, so those have them by default. Giving the generator G1 and a
+fixed, touched heap as well cut the slowest append from 38 to 11 s in one run. That is not a default, because it takes 7 GB at once. Runs of
+this workload vary by more than these differences, so the evidence is weak.

@@ -234,7 +234,7 @@ def parse_arguments():
     parser.add_argument("--node-hosts", required=True, help="the machines for storage and servers, with commas")
     parser.add_argument("--client-hosts", required=True, help="the machines for clients, with commas")
     parser.add_argument("--start", required=True, type=int, help="the Unix time of the first slot")
-    parser.add_argument("--slot-seconds", type=int, default=240)
+    parser.add_argument("--slot-seconds", type=int, default=270)
     for name in ("installations", "workloads", "data", "output"):
         parser.add_argument("--" + name, required=True, type=lambda text: pathlib.Path(text).resolve())
     parser.add_argument("plans", nargs="+", metavar="WORKLOAD=INSTALLATION,...")
