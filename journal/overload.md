@@ -108,6 +108,7 @@ capacity, with 60,000 leases, throughput is about 7,500/s.
 - **That a slow plan could ignore the handle's concurrent commits.** That is linearizable, and no commit would ever wait, but it breaks the promise that a handle
   never sees an older version after a newer one. Now the commit lands at once and only its acknowledgement waits. Bringing the plan forward with the
   change feed would remove that wait, and is not built.
+- A client's share is not a safe window while it is nearly idle: at the start of a burst, every client sent the whole target. [The simulation found that](simulated-capacity.md).
 
 ## Size
 

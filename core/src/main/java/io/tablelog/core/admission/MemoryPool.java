@@ -13,6 +13,9 @@ final class MemoryPool {
   /** Windows aim at a quarter of the pool, so clients that keep to them are not refused. */
   private static final int WINDOW_DIVISOR = 4;
 
+  /** An idle client may send this fraction of the pool's requests at once. */
+  private static final int INITIAL_WINDOW_DIVISOR = 64;
+
   /** The requests of the pool, a table or a client, and their split by table or by client. */
   private static final class Usage {
     private final Map<String, Usage> parts = new HashMap<>();
@@ -38,12 +41,14 @@ final class MemoryPool {
 
   private final long capacity;
   private final long minCharge;
+  private final int initialWindow;
   private final Usage tables = new Usage();
   private final Usage clients = new Usage();
 
   MemoryPool(long capacity, int maxRequestCount) {
     this.capacity = capacity;
     this.minCharge = Math.max(1, capacity / maxRequestCount);
+    this.initialWindow = maxRequestCount / INITIAL_WINDOW_DIVISOR;
   }
 
   long getByteCount() {
@@ -81,7 +86,8 @@ final class MemoryPool {
   /**
    * Returns how many requests {@code client} should have in progress on {@code table}. Its share is
    * the mean of an equal share and its current one. The shares always add up to one, busy clients
-   * converge to equal shares, and nearly idle ones leave most of theirs to the others.
+   * converge to equal shares, and nearly idle ones leave most of theirs to the others. A window
+   * grows with its use, because idle clients would otherwise each be given the whole target.
    */
   int computeWindow(String table, String client) {
     Usage tableUsage = tables.getPart(table);
@@ -92,7 +98,8 @@ final class MemoryPool {
     long targetByteCount = (capacity - tables.byteCount + tableUsage.byteCount) / WINDOW_DIVISOR;
     double share =
         (1.0 / tableUsage.parts.size() + (double) own.byteCount / tableUsage.byteCount) / 2;
-    return Math.max(1, (int) (share * targetByteCount * own.requestCount / own.byteCount));
+    int sharedWindow = (int) (share * targetByteCount * own.requestCount / own.byteCount);
+    return Math.max(1, Math.min(sharedWindow, initialWindow + 2 * own.requestCount));
   }
 
   private void updateUsage(String table, String client, long byteCount, int requestCount) {

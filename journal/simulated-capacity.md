@@ -1,0 +1,36 @@
+# Processor time in the simulation
+
+## Problem
+
+Real servers collapsed under overload, and no seed could: tasks took no time, and the simulated transport had no admission control, windows or cancellation.
+
+## Design
+
+A process has one core, whose tasks wait in arrival order. A task, a received call, an admitted call and a storage request each have a fixed cost. Measuring
+real processor time would have made seeds unrepeatable. The costs are estimates, scaled so that a server commits about 300 times a second, because
+a run at the real capacity would need over 30 times the events. Pings wait in the same queue as calls, which is harsher than a real server.
+
+`OverloadSimulation` offers 3 to 10 times that capacity for 3 s, and requires that the backlog drains at half of it or more. With the seeded bug in which clients
+ignore their windows, one seed finished 253 of 4,527 appends in 30 s. Without it, all took 17 s.
+
+To end collapsed runs sooner, I tried to require that rate at every moment from the sixth second on. That is a stricter property, and 2 of 32 seeds
+failed it without a seeded bug, so I returned to the bound over the whole backlog and traced one of them.
+
+## What it found
+
+A nearly idle client was advertised the window of the whole table. When a burst began, each of eleven clients sent that much, the committer fell silent for over a second,
+and three servers then competed for the log. Two of 48 seeds failed even the overall bound or the check of latency afterwards. Now a window is at most twice the client's requests
+in progress, plus a 64th of the server's limit.
+
+| Window | Failed seeds | Drain rate without a restart, in commits/s |
+|---|---|---|
+| The client's share | 2 of 48 | 171 to 293 |
+| Also limited by its current use | 0 of 48 | 236 to 275 |
+
+This change has been measured only in the simulation.
+
+## Other gaps closed
+
+Random seeds now draw cleanup steps as small as one file or lease, and their workers are principals that try to renew and close each other's leases. Seeded bugs in
+both were detected within 15 seeds. Five workers rarely shared a log object through the inbox, so a wrong version in a receipt went unnoticed until a sixteenth of the seeds got twelve.
+A seeded bug that lets a request and its own stored copy into one object was not detected in a search of 25 s, and is not among the patches.
