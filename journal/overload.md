@@ -88,8 +88,9 @@ column, so the columns show steps and not single changes. Times are from the fir
 Keeping reads off the cold committer shows no gain by itself. The 200 ms timeout causes false alarms in the first 15 s after a cold start.
 
 Throughput under overload is flat, but one core commits less than `667468c` did in these runs, in which that release did not collapse either. The cause is not
-known. Admission is 2% of the profile, while the collector and the compiler are half of it. A window of 16,384 instead of 4,096 changed nothing. At ten times the
-capacity, with 60,000 leases, throughput is about 7,500/s.
+known. Admission is 2% of the profile, and both builds have profiles of the same shape and allocate the same in total. So the core may be idle for part of the time,
+with only 4,096 commits in flight (`ServerLimits`). A window of 16,384 was tried only at ten times the capacity, with 60,000 leases, where it changed nothing:
+about 7,500/s. At three times the capacity, a quiet table's appends had a p99 of 642 ms.
 
 ## Wrong guesses
 
