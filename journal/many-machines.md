@@ -51,3 +51,61 @@ This is a model-made review by an author who did not write the change. The retry
 - It makes the run stricter for serializability and retention, because merges now commit across the outage.
 
 The benchmark does not check that the store kept a created file through a power loss. That is the simulator's durability, which its own tests cover.
+
+## Overload and recovery with many client processes
+
+### The distributed benchmark
+
+One process with all clients learns of a dead server once, and shares one fallback. To see what separate processes do, workers now run shares
+of the clients. Every worker draws the random numbers of all clients and keeps its own, so the calls do not depend on the number of workers.
+
+The checker needs the real-time order of calls on different machines. Wall clocks would have produced false stale reads, and checking each worker
+alone would have missed real ones. The coordinator instead bounds each worker's clock offset with 20 round trips before and after the run, and
+widens that worker's calls by the bound, which was 2 to 16 ms. The checker itself did not change. It also caught my first serialization, which
+dropped the length of each file list.
+
+### What reproduced on `667468c`
+
+The restarts, the expired credentials, the flood of REST plans, the unread responses and the direct writers all failed as expected. Three expected failures did
+not, or not reliably:
+
+- A one-core, 512 MB server that was offered 30,000 commits/s for 50 s from four processes held about 8,700/s and did not collapse. The new code,
+  before the last routing changes, held about 6,800/s. Each is one run, which ended with a backlog and before its history check.
+- The backfill after an outage had normal latency within 7 s of the outage's end.
+- The burst beside 1,000 tables left 29% of the appends unfinished in one run, and none in two. The bad run was the first on a new virtual machine,
+  where page faults are slowest.
+
+### Restart at 2,000 commits/s
+
+The roofline: the outage lasts 5.6 s and leaves 11,000 commits. The restarted committer reached 8,000 to 10,000 commits/s once it ran undisturbed, so
+it could drain them in about 2 s, after about 1 s to load the table. Each row below adds to those above it, and all but the last are one run. The last shows that differences under 10 s may be noise.
+
+| Change | Recovery (s) | What the profile or the logs showed next |
+|---|---|---|
+| Admission control, windows and cancellation | over 49 | All three servers committed at once. Pauses of the collector made clients leave the committer. |
+| [A fixed heap and less inlining](server-jvm.md) | 19 | Still false alarms, and saturated client machines |
+| A server redirects to a silent committer that still writes the log | 18 | Under 1,000 commits/s for 7 s, while plans had full service |
+| Servers agree on one committer, and reads avoid it; group commit without a server | 19 | Fallback commits, and still scans on all three servers |
+| Commits wait 10 s before they fall back; a silence timeout of 200 ms | 13, 26 and 23 | Not profiled |
+
+What remains, in the last profile: during the first 15 s, scans and the building of their indexes take a quarter to a half of each server's processors, the
+compiler a quarter, and storage requests a tenth to a quarter. Commits have priority in the server's queues, but not over its other threads. Holding
+back scans while the committer has a backlog is the next thing to try.
+
+### Restart at 30 commits/s
+
+I expected the servers to be the limit, but they were idle again after 10 s. The clients' machines stayed 99% busy for 20 s: every catalog had
+begun to load the table for direct commits, and almost none committed during the outage. Side by side, recovery took 15.8 s with the immediate fallback and
+1.6 s when commits waited for the servers as plans do. With 38 writer processes on each machine, this overstates the cost for writers that have spare processors.
+
+### Capacity of one core
+
+At 36,000 commits/s, `667468c` commits twice as fast as the new code. I did not find the cause. The two profiles have the same shape: gRPC 20 and 18%, the commit
+loop 18 and 23%, the compiler 14%, and the collector 13 and 10%. Both wrote a similar number of log objects. The collector and inlining
+[explain a tenth](server-jvm.md#the-collector-and-the-cost-at-capacity). A window of four times the size changed nothing, but I tried it only with 60,000 writers. My guess
+is that handling small groups of requests in turn misses the processor's caches more often. Each log object also copies and walks all open leases, which may be why 60,000 writers are slower than 18,000.
+
+### Runs that gave no figure
+
+Five runs missed their fixed start time, or ended without a result: two while new clients were falling back to storage because their first ping timed out, which is fixed;
+one of `667468c` whose coordinator died, probably for lack of memory; one on a server's first start with a touched heap; and one of the final three of `restart.json`.
