@@ -82,7 +82,8 @@ class GuideIT extends SparkFixture {
         .toTable("lake.default.tags_copy")
         .awaitTermination();
 
-    assertThat(queryRows("SELECT user_id, tag FROM tags_copy")).containsExactly("2,loyal", "3,NEW");
+    assertThat(queryRows("SELECT user_id, tag FROM tags_copy ORDER BY user_id"))
+        .containsExactly("2,loyal", "3,NEW");
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
         .containsIgnoringWhitespaces(
             Examples.readBlocks(STREAMING_PAGE, "java").toArray(String[]::new));

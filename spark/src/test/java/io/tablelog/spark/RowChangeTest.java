@@ -217,7 +217,7 @@ class RowChangeTest extends SparkFixture {
     registerHook(
         runConcurrently("CALL lake.system.compact('u', sort_by => 'id', rewrite_all => true)"));
     runSql("DELETE FROM u WHERE run_hook(_pos) = 0");
-    assertThat(queryRows("SELECT id FROM u")).containsExactly("1", "2", "3");
+    assertThat(queryRows("SELECT id FROM u ORDER BY id")).containsExactly("1", "2", "3");
   }
 
   @Test
