@@ -32,5 +32,5 @@ This change has been measured only in the simulation.
 ## Other gaps closed
 
 Random seeds now draw cleanup steps as small as one file or lease, and their workers are principals that try to renew and close each other's leases. Seeded bugs in
-both were detected within 15 seeds. Five workers rarely shared a log object through the inbox, so a wrong version in a receipt went unnoticed until a sixteenth of the seeds got twelve.
+both were detected within 100 seeds. Five workers rarely shared a log object through the inbox, so a wrong version in a receipt went unnoticed until a sixteenth of the seeds got twelve.
 A seeded bug that lets a request and its own stored copy into one object was not detected in a search of 25 s, and is not among the patches.
