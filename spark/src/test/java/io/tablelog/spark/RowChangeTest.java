@@ -242,6 +242,16 @@ class RowChangeTest extends SparkFixture {
     assertThat(queryRows("SELECT count(*), count(DISTINCT v) FROM t")).containsExactly("16,16");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rand(7)", "randn(7)", "uniform(0, 9, 7)", "randstr(5, 7)"})
+  void refusesASeedThatAnAssignmentWouldIgnore(String value) {
+    assertThatThrownBy(() -> runSql("UPDATE t SET v = string(" + value + ")"))
+        .hasMessageContaining("cannot honour the seed");
+    long version = getVersion("t");
+    runSql("UPDATE t SET v = string(" + value.replaceFirst("(, )?7", "") + ")");
+    assertThat(getVersion("t")).isEqualTo(version + 1);
+  }
+
   @Test
   void runsCorrelatedSubqueriesInAllClauses() {
     String merge =

@@ -1,6 +1,7 @@
 package io.tablelog.spark.statement;
 
 import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.engine.Clause;
 import io.tablelog.spark.engine.RowChange;
@@ -10,6 +11,10 @@ import java.util.Optional;
 import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.Rand;
+import org.apache.spark.sql.catalyst.expressions.RandStr;
+import org.apache.spark.sql.catalyst.expressions.Randn;
+import org.apache.spark.sql.catalyst.expressions.Uniform;
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE;
 import org.apache.spark.sql.catalyst.plans.logical.Assignment;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
@@ -95,6 +100,20 @@ public final class Commands {
         Seqs.stream(assignments)
             .limit(columnCount)
             .map(assignment -> NondeterministicValue.unwrapValue(assignment.value()))
+            .map(value -> Expressions.transformNodes(value, Commands::refuseExplicitSeed))
             .toList());
+  }
+
+  /** Rows are evaluated in no fixed order, so a seed could not make the result repeatable. */
+  private static Expression refuseExplicitSeed(Expression node) {
+    if ((node instanceof Rand rand && !rand.hideSeed())
+        || (node instanceof Randn normal && !normal.hideSeed())
+        || (node instanceof Uniform uniform && !uniform.hideSeed())
+        || (node instanceof RandStr text && !text.hideSeed())) {
+      throw new IllegalArgumentException(
+          "An assignment cannot honour the seed of %s; omit it, or compute the value in the source of a MERGE"
+              .formatted(node.sql()));
+    }
+    return node;
   }
 }
