@@ -48,3 +48,27 @@ One statement failed on an added column, as described above, and the other 77 we
 | Flink's `refusesAnotherTableThatHasOpenLeases` | The old count was wrong, because the refused job's writer may open a lease. Every earlier lease must now be unchanged. An extra lease passes. |
 | The simulation's "no scanned file omits statistics" | Scans now omit statistics by design. The new rule compares the content hash and the filtered columns' values with the writer's description, which the old one never did. It does not require the other columns on a table of version 1. |
 | The experiment `ConcurrentJobs` | The old formula was wrong for several merges: a key that is first appended after the first merge has been inserted already. Both counts are still exact. |
+
+## Long runs at 60c7566
+
+These ran on 38 machines of 8 cores. Promise seeds 71 and 72 had passed before, at 12d484f on three cores.
+
+| Check | Seeds | Result |
+|---|---|---|
+| The planner's serial equivalence | 100,000 to 107,999 | All 143,820 statements passed |
+| The long connector fault test | 11 to 13, and 14 with `CALL merge` | All rows were exact, after 46 to 50 faults each |
+| Spark against Delta | 5000 to 6189 | 9 of 1,190 programs failed, none with different rows |
+| The simulation | 4,000,000 to 4,199,999 | 4022664 and 4053271 failed |
+| The promise check, 240 s each | 73 to 77, 79 to 87 | 75, 82 and 83 broke `DOCUMENTED_OUTCOME`, and no other rule |
+
+**The nine programs**, such as 5010, end at a merge in which several source rows match one target row. Delta refuses it, and Tablelog accepts it. The four that were read have `NOT MATCHED BY SOURCE` and no
+`MATCHED` clause, for which the manual allows this. The generator does not yet expect that difference.
+
+**The promise check found a regression.** A query whose version expired while it ran got `DamagedObjectException` from the new reader. The first release threw `ObjectNotFoundException`, which the demo also catches.
+The fix passes that exception through.
+
+**Seed 4022664** is a fault of the simulation's own compaction job. It relies on `advanceReadVersion()` to report a restore, but a compaction is told only about the exact files that it removes. The job
+missed revived rows, and the log refused its commit by the row count. The real compactor compares positions. The seed passes when the simulated job compares rows.
+
+**Seed 4053271 is open.** An append landed while its writer was paused, and the call ended as unknown. Its retry got the right version, but not the duplicate flag. The batch has one commit and one
+acknowledgement. The probable cause is that the retry takes its answer from the first attempt's inbox receipt.
