@@ -17,6 +17,7 @@ import io.tablelog.parquet.read.OpenedFile;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.ObjectNotFoundException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -149,7 +150,8 @@ class TableReaderTest {
 
     table.store.deleteObjects(List.of(file.getPath())).join();
     assertThatThrownBy(() -> table.readRows(List.of(file), table.getColumns()))
-        .isInstanceOf(DamagedObjectException.class);
+        .isInstanceOf(ObjectNotFoundException.class)
+        .hasMessageContaining(file.getPath());
   }
 
   private static long sumRequestLengths(TableFixture table) {

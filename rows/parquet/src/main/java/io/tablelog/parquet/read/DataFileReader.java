@@ -65,7 +65,7 @@ public final class DataFileReader {
   /**
    * Returns the next rows, or null after the last. It blocks, and reuses the previous batch.
    *
-   * @throws DamagedObjectException if the file is absent or cannot be decoded
+   * @throws DamagedObjectException if the file cannot be decoded
    */
   public @Nullable RowBatch readBatch() {
     try {

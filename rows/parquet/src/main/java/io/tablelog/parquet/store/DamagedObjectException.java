@@ -2,13 +2,12 @@ package io.tablelog.parquet.store;
 
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.StorageException;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
-/** An object of a table is absent, or cannot be decoded. A retry will not help. */
+/** An object of a table cannot be decoded. A retry will not help. */
 public final class DamagedObjectException extends TablelogException {
   private static final long serialVersionUID = 1;
 
@@ -24,8 +23,7 @@ public final class DamagedObjectException extends TablelogException {
     boolean hasOtherCause =
         failure instanceof TablelogException
             || failure instanceof CancellationException
-            || (failure instanceof StorageException
-                && !(failure instanceof ObjectNotFoundException));
+            || failure instanceof StorageException;
     return hasOtherCause
         ? (RuntimeException) failure
         : new DamagedObjectException(objectName, failure);
