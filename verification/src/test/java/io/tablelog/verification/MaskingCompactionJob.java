@@ -35,6 +35,7 @@ final class MaskingCompactionJob extends RewriteJob {
                         .toList()));
   }
 
+  /** The changes omit a restore that adds a removed input again with another vector. */
   private CompletableFuture<Void> maskOutputs(List<FileRows> liveInputs) {
     transaction.cancelRemovals(inputs);
     inputs = Lists.transform(liveInputs, FileRows::file);
@@ -44,12 +45,15 @@ final class MaskingCompactionJob extends RewriteJob {
         .readFiles(outputs)
         .thenCompose(
             files ->
-                replaceVectors(
-                    files.stream()
-                        .map(
-                            file ->
-                                file.deleteRows(Sets.difference(Set.copyOf(file.rows()), liveRows)))
-                        .filter(file -> !file.deletedPositions().isEmpty())
-                        .toList()));
+                !FileModel.listLiveRows(files).containsAll(liveRows)
+                    ? computeOutputs()
+                    : replaceVectors(
+                        files.stream()
+                            .map(
+                                file ->
+                                    file.deleteRows(
+                                        Sets.difference(Set.copyOf(file.rows()), liveRows)))
+                            .filter(file -> !file.deletedPositions().isEmpty())
+                            .toList()));
   }
 }
