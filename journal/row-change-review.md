@@ -65,10 +65,11 @@ These ran on 38 machines of 8 cores. Promise seeds 71 and 72 had passed before, 
 `MATCHED` clause, for which the manual allows this. The generator does not yet expect that difference.
 
 **The promise check found a regression.** A query whose version expired while it ran got `DamagedObjectException` from the new reader. The first release threw `ObjectNotFoundException`, which the demo also catches.
-The fix passes that exception through.
+With that exception passed through, eight runs of those three seeds had no violation, but they lasted only 160 s. Two of seed 83's four errors were a missing object inside a
+`CompletionException`. Their stack traces were not kept, so that wrapper's origin is open, and this change may not remove it.
 
 **Seed 4022664** is a fault of the simulation's own compaction job. It relies on `advanceReadVersion()` to report a restore, but a compaction is told only about the exact files that it removes. The job
-missed revived rows, and the log refused its commit by the row count. The real compactor compares positions. The seed passes when the simulated job compares rows.
+missed revived rows, and the log refused its commit by the row count. The real compactor compares positions. When the simulated job compares rows, only 4053271 fails among the first 100,000 seeds.
 
 **Seed 4053271 is open.** An append landed while its writer was paused, and the call ended as unknown. Its retry got the right version, but not the duplicate flag. The batch has one commit and one
 acknowledgement. The probable cause is that the retry takes its answer from the first attempt's inbox receipt.
