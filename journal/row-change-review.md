@@ -71,5 +71,6 @@ With that exception passed through, eight runs of those three seeds had no viola
 **Seed 4022664** is a fault of the simulation's own compaction job. It relies on `advanceReadVersion()` to report a restore, but a compaction is told only about the exact files that it removes. The job
 missed revived rows, and the log refused its commit by the row count. The real compactor compares positions. When the simulated job compares rows, only 4053271 fails among the first 100,000 seeds.
 
-**Seed 4053271 is open.** An append landed while its writer was paused, and the call ended as unknown. Its retry got the right version, but not the duplicate flag. The batch has one commit and one
-acknowledgement. The probable cause is that the retry takes its answer from the first attempt's inbox receipt.
+**Seed 4053271** is a fault of the product. An append landed while its writer was paused, and the call ended as unknown. Its retry got the right version, but not the duplicate flag. The batch has one commit and one
+acknowledgement. The retry had resumed the inbox copy of the first attempt, which a reservation had delayed, and took its answer from that receipt. The commit loop cannot tell
+a new call from the delayed call's next request, so the receipt of a resumed copy is now always a duplicate, as after a lost response.

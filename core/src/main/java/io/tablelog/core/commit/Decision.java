@@ -60,11 +60,12 @@ sealed interface Decision {
     return new Response(wrapAccepted(Accepted.newBuilder().setVersion(version)));
   }
 
-  static Response answerReceipt(InboxReceipt receipt) {
+  static Response answerReceipt(InboxReceipt receipt, boolean isDuplicate) {
     return new Response(
         wrapAccepted(
             Accepted.newBuilder()
                 .setVersion(receipt.getVersion())
+                .setDuplicate(isDuplicate)
                 .setLeaseId(receipt.getLeaseId())));
   }
 

@@ -82,6 +82,7 @@ final class InboxWriter {
   void resumeCopy(PendingCommit pending) {
     if (pending.inboxCopy == null && suspendedCopies.size() > 0) {
       pending.inboxCopy = suspendedCopies.asMap().remove(hashRecord(pending));
+      pending.hasResumedCopy = pending.inboxCopy != null;
     }
   }
 

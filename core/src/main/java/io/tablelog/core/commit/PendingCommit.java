@@ -41,6 +41,9 @@ final class PendingCommit {
   /** Null unless the request is in the inbox. */
   @Nullable InboxCopy inboxCopy;
 
+  /** Whether an earlier request stored {@link #inboxCopy}, so that this one repeats its batch. */
+  boolean hasResumedCopy;
+
   /** How often this process has stored the request in the inbox. */
   int storeCount;
 
@@ -81,9 +84,12 @@ final class PendingCommit {
     InboxReceipt receipt = inboxCopy.findReceipt();
     if (receipt != null && receipt.getIsRefused()) {
       inboxCopy = null;
+      hasResumedCopy = false;
       return null;
     }
-    return receipt == null ? null : Decision.answerReceipt(receipt);
+    return receipt == null
+        ? null
+        : Decision.answerReceipt(receipt, hasResumedCopy && request.getRecord().hasEntry());
   }
 
   /**
