@@ -59,8 +59,6 @@ class UnknownOutcomeTest extends ScenarioTest {
     // The retries within this call read the log key and find it absent.
     assertFailure(append.append().commitBatchAsync(BATCH), CommitOutcomeUnknownException.class);
     assertThat(loop.awaitResult(writer.table.findBatch(BATCH))).isEmpty();
-    // The create that was running at the deadline sends its last copies, which are held too.
-    loop.advanceTime(Duration.ofMinutes(1));
     storage.deliveryPolicy = request -> Delivery.NORMAL;
     if (landsBeforeRetry) {
       heldRequests.forEach(Runnable::run);
