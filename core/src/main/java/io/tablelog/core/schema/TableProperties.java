@@ -18,6 +18,9 @@ public final class TableProperties {
   /** The shortest time for which any cleanup pass keeps a superseded version, such as "30d". */
   public static final String RETENTION = "retention";
 
+  /** The time after a delete by which the row's values have left all objects, such as "30d". */
+  public static final String ERASURE_DEADLINE = "erasure-deadline";
+
   /** With the value "false", row changes rewrite files instead of adding deletion vectors. */
   public static final String DELETION_VECTORS = "deletion-vectors";
 
@@ -83,16 +86,18 @@ public final class TableProperties {
    * @throws IllegalArgumentException if the value is not a duration
    */
   public static Optional<Duration> findRetention(TableDefinitionProto definition) {
-    return definition.getPropertiesList().stream()
-        .filter(property -> property.getKey().equals(RETENTION))
-        .findFirst()
-        .map(property -> parseRetention(property.getValue()));
+    return findDuration(definition, RETENTION);
+  }
+
+  /** Like {@link #findRetention}, for {@link #ERASURE_DEADLINE}. */
+  public static Optional<Duration> findErasureDeadline(TableDefinitionProto definition) {
+    return findDuration(definition, ERASURE_DEADLINE);
   }
 
   /** Rejects a value that is being set. Stored definitions are not checked, so they always load. */
   static void validateProperty(String key, String value, Schema schema) {
-    if (key.equals(RETENTION)) {
-      var unused = parseRetention(value);
+    if (key.equals(RETENTION) || key.equals(ERASURE_DEADLINE)) {
+      var unused = parseDuration(key, value);
     } else if (key.equals(DELETION_VECTORS)) {
       checkArgument(
           value.equals("true") || value.equals("false"),
@@ -120,12 +125,19 @@ public final class TableProperties {
     return Optional.ofNullable(Ints.tryParse(value)).filter(count -> count >= 0);
   }
 
-  private static Duration parseRetention(String value) {
+  private static Optional<Duration> findDuration(TableDefinitionProto definition, String key) {
+    return definition.getPropertiesList().stream()
+        .filter(property -> property.getKey().equals(key))
+        .findFirst()
+        .map(property -> parseDuration(key, property.getValue()));
+  }
+
+  private static Duration parseDuration(String key, String value) {
     try {
       return Units.parseDuration(value);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "Invalid table property " + RETENTION + ": " + e.getMessage(), e);
+          "Invalid table property " + key + ": " + e.getMessage(), e);
     }
   }
 }
