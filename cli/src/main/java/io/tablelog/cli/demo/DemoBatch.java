@@ -7,6 +7,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -16,14 +17,41 @@ import java.util.stream.LongStream;
  * and the checker can compute the table at any version. Rows with the same {@code id / GROUP_SIZE}
  * form a group, which spans all partitions.
  *
- * @param writerIndex {@link #BACKFILL_INDEX}, {@link #MERGE_INDEX} or a stream from 1
+ * @param writerIndex the job's position in {@link #WRITER_KINDS}
  */
 record DemoBatch(int writerIndex, int batchNumber) {
   static final String TABLE_NAME = "user_tags";
 
   static final int GROUP_SIZE = 200;
-  static final int BACKFILL_INDEX = 0;
-  static final int MERGE_INDEX = 9;
+
+  /** What a job does, and how many batches it commits. */
+  enum Kind {
+    BACKFILL(1),
+    STREAM(StreamWriter.BATCH_COUNT),
+    MERGE(3),
+    DELETE(4);
+
+    private final int batchCount;
+
+    Kind(int batchCount) {
+      this.batchCount = batchCount;
+    }
+  }
+
+  static final List<Kind> WRITER_KINDS =
+      List.of(
+          Kind.BACKFILL,
+          Kind.STREAM,
+          Kind.STREAM,
+          Kind.STREAM,
+          Kind.MERGE,
+          Kind.MERGE,
+          Kind.DELETE);
+
+  /** The stream that has no fault, and whose ids the merges and deletes also change. */
+  static final int HEALTHY_STREAM = 3;
+
+  private static final int MERGED_ID_STRIDE = 20;
 
   private static final int BACKFILL_GROUP_COUNT = 50;
   private static final long GROUPS_PER_WRITER = 1000;
@@ -42,27 +70,58 @@ record DemoBatch(int writerIndex, int batchNumber) {
                   .collect(Collectors.joining()),
           "tag");
 
-  BatchId toBatchId() {
-    String writerId =
-        switch (writerIndex) {
-          case BACKFILL_INDEX -> "backfill";
-          case MERGE_INDEX -> "merge";
-          default -> "stream-" + writerIndex;
-        };
-    return BatchId.of(writerId, batchNumber);
+  static List<DemoBatch> listBatches(int writerIndex) {
+    return IntStream.rangeClosed(1, WRITER_KINDS.get(writerIndex).batchCount)
+        .mapToObj(number -> new DemoBatch(writerIndex, number))
+        .toList();
   }
 
-  /** A merge updates the backfilled groups and inserts one group. A stream inserts one group. */
-  List<Long> listGroups() {
+  static List<DemoBatch> listAllBatches() {
+    return IntStream.range(0, WRITER_KINDS.size())
+        .mapToObj(DemoBatch::listBatches)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  Kind getKind() {
+    return WRITER_KINDS.get(writerIndex);
+  }
+
+  BatchId toBatchId() {
+    return BatchId.of(getKind().name().toLowerCase(Locale.ROOT) + "-" + writerIndex, batchNumber);
+  }
+
+  /** Returns the score of this batch's rows, which no other batch has. */
+  int getScore() {
+    return Math.toIntExact(getOwnGroup());
+  }
+
+  /** Returns the batch of the healthy stream after which this merge or delete starts. */
+  DemoBatch getTrigger() {
+    int triggerInterval = Kind.STREAM.batchCount / getKind().batchCount;
+    return new DemoBatch(HEALTHY_STREAM, (batchNumber - 1) * triggerInterval + 1);
+  }
+
+  /**
+   * A stream appends its own group. A merge upserts a sample of the backfill's and the healthy
+   * stream's ids, including those that are not appended yet. A delete removes one id of that
+   * sample.
+   */
+  List<Long> listIds() {
     LongStream backfilledGroups = LongStream.range(0, BACKFILL_GROUP_COUNT);
-    LongStream ownGroup = LongStream.of(writerIndex * GROUPS_PER_WRITER + batchNumber);
-    LongStream groups =
-        switch (writerIndex) {
-          case BACKFILL_INDEX -> backfilledGroups;
-          case MERGE_INDEX -> LongStream.concat(backfilledGroups, ownGroup);
-          default -> ownGroup;
+    LongStream streamedGroups =
+        listBatches(HEALTHY_STREAM).stream().mapToLong(DemoBatch::getOwnGroup);
+    LongStream ids =
+        switch (getKind()) {
+          case BACKFILL -> backfilledGroups.flatMap(DemoBatch::streamIds);
+          case STREAM -> streamIds(getOwnGroup());
+          case MERGE ->
+              LongStream.concat(backfilledGroups, streamedGroups)
+                  .flatMap(DemoBatch::streamIds)
+                  .filter(id -> id % MERGED_ID_STRIDE == 0);
+          case DELETE -> streamIds(getTrigger().getOwnGroup()).limit(1);
         };
-    return groups.boxed().toList();
+    return ids.boxed().toList();
   }
 
   RowSource createSource() {
@@ -70,18 +129,22 @@ record DemoBatch(int writerIndex, int batchNumber) {
         DEFINITION.getSchema().getFields().stream().map(Field::name).toList(), createRows());
   }
 
-  /** Returns the rows, whose score is the batch number. */
   List<List<Object>> createRows() {
-    return listGroups().stream()
-        .flatMapToLong(group -> LongStream.range(group * GROUP_SIZE, (group + 1) * GROUP_SIZE))
-        .mapToObj(this::createRow)
-        .toList();
+    return listIds().stream().map(id -> createRow(id, getScore())).toList();
   }
 
-  private List<Object> createRow(long id) {
+  private long getOwnGroup() {
+    return writerIndex * GROUPS_PER_WRITER + batchNumber;
+  }
+
+  private static LongStream streamIds(long group) {
+    return LongStream.range(group * GROUP_SIZE, (group + 1) * GROUP_SIZE);
+  }
+
+  static List<Object> createRow(long id, int score) {
     List<Object> row =
         Lists.newArrayList(
-            id, TAGS.get((int) (id % TAGS.size())), FIRST_SEEN.plusSeconds(id), batchNumber);
+            id, TAGS.get((int) (id % TAGS.size())), FIRST_SEEN.plusSeconds(id), score);
     for (int index = 0; index < ATTRIBUTE_COUNT; index++) {
       long value = id * (index + 1) % 10_007;
       row.add(index % 2 == 0 ? value : "value-" + value);

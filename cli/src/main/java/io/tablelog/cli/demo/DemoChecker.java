@@ -7,10 +7,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.tablelog.cli.demo.DemoHistory.Acknowledgement;
-import io.tablelog.cli.demo.DemoHistory.GroupSummary;
 import io.tablelog.cli.demo.DemoHistory.Observation;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,15 +28,13 @@ final class DemoChecker {
     this.observations = history.getObservations();
   }
 
-  /** Compares {@code actualRows} with the result of applying {@code inputBatches} in order. */
-  static Check checkRows(List<DemoBatch> inputBatches, List<List<Object>> actualRows) {
-    Map<Object, List<Object>> rowsById = new HashMap<>();
-    inputBatches.forEach(batch -> batch.createRows().forEach(row -> rowsById.put(row.get(0), row)));
-    Multiset<List<Object>> expected = HashMultiset.create(rowsById.values());
+  /** Compares {@code actualRows} with a serial execution of all {@code inputBatches}. */
+  Check checkRows(List<DemoBatch> inputBatches, List<List<Object>> actualRows) {
+    Multiset<List<Object>> expected = HashMultiset.create(replayThrough(Long.MAX_VALUE).listRows());
     Multiset<List<Object>> actual = HashMultiset.create(actualRows);
     return new Check(
-        "Every input row is present exactly once",
-        expected.equals(actual),
+        "The rows equal a serial execution of every batch, once each",
+        expected.equals(actual) && listBatchesThrough(Long.MAX_VALUE).containsAll(inputBatches),
         "%s expected, %d missing, %d extra"
             .formatted(
                 formatCount(expected.size(), "row"),
@@ -66,7 +62,7 @@ final class DemoChecker {
   Check checkAtomicity() {
     long violationCount =
         observations.stream()
-            .filter(item -> !item.groups().equals(computeGroups(item.version())))
+            .filter(item -> !item.groups().equals(replayThrough(item.version()).summarizeGroups()))
             .count();
     return new Check(
         "No dashboard saw part of a commit",
@@ -88,16 +84,17 @@ final class DemoChecker {
         formatCount(violationCount, "stale read"));
   }
 
-  private Map<Long, GroupSummary> computeGroups(long version) {
-    Map<Long, GroupSummary> groups = new HashMap<>();
-    for (Acknowledgement acknowledgement : acknowledgements) {
-      if (acknowledgement.commit().version() <= version) {
-        int score = acknowledgement.batch().batchNumber();
-        GroupSummary summary =
-            new GroupSummary(DemoBatch.GROUP_SIZE, DemoBatch.GROUP_SIZE, score, score);
-        acknowledgement.batch().listGroups().forEach(group -> groups.put(group, summary));
-      }
-    }
-    return groups;
+  private SerialTable replayThrough(long version) {
+    SerialTable table = new SerialTable();
+    listBatchesThrough(version).forEach(table::applyBatch);
+    return table;
+  }
+
+  private List<DemoBatch> listBatchesThrough(long version) {
+    return acknowledgements.stream()
+        .filter(item -> item.commit().version() <= version)
+        .map(Acknowledgement::batch)
+        .distinct()
+        .toList();
   }
 }

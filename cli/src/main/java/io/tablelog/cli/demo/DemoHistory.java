@@ -11,7 +11,15 @@ final class DemoHistory {
   record Acknowledgement(DemoBatch batch, Committed commit) {}
 
   /** A dashboard's aggregates over one group of rows. */
-  record GroupSummary(long rowCount, long distinctIdCount, long minScore, long maxScore) {}
+  record GroupSummary(long rowCount, long distinctIdCount, long scoreSum) {
+    /** Combines the summaries of disjoint ids. */
+    GroupSummary addSummary(GroupSummary other) {
+      return new GroupSummary(
+          rowCount + other.rowCount,
+          distinctIdCount + other.distinctIdCount,
+          scoreSum + other.scoreSum);
+    }
+  }
 
   /**
    * One dashboard query.

@@ -15,7 +15,6 @@ import io.tablelog.jobs.JobResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,19 +33,16 @@ import java.util.stream.IntStream;
 final class DemoScenario implements AutoCloseable {
   private static final int KILLED_STREAM = 1;
   private static final int PAUSED_STREAM = 2;
-  private static final int HEALTHY_STREAM = 3;
   private static final int KILL_BATCH = 5;
   private static final int PAUSE_BATCH = 8;
   private static final int SERVER_KILL_BATCH = 13;
   private static final int STORAGE_KILL_BATCH = 19;
-  private static final int MERGE_COUNT = 3;
-  private static final int BATCHES_PER_MERGE = 6;
   private static final int DASHBOARD_COUNT = 2;
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration DASHBOARD_INTERVAL = Duration.ofMillis(300);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(4);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
-  private static final DemoBatch BACKFILL = new DemoBatch(DemoBatch.BACKFILL_INDEX, 0);
+  private static final DemoBatch BACKFILL = new DemoBatch(0, 1);
 
   private interface Task {
     void runTask() throws Exception;
@@ -59,7 +55,8 @@ final class DemoScenario implements AutoCloseable {
   private final List<WriterProcess> writers = new CopyOnWriteArrayList<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final CompletionService<Boolean> tasks = new ExecutorCompletionService<>(executor);
-  private final CountDownLatch unfinishedWriterCount = new CountDownLatch(4);
+  private final CountDownLatch unfinishedWriterCount =
+      new CountDownLatch(DemoBatch.WRITER_KINDS.size() - 1);
   private final AtomicLong deletedFileCount = new AtomicLong();
   private final Thread shutdownHook = new Thread(this::killWriters, "demo-shutdown");
   private int taskCount;
@@ -82,20 +79,8 @@ final class DemoScenario implements AutoCloseable {
               + formatCount(result.added().rowCount(), "row"));
     }
     eventLog.accept(
-        "Starting 3 stream processes, a merge job, 2 dashboards, compaction and cleanup");
-    List<Task> writerTasks =
-        List.of(
-            this::runKilledStream,
-            this::runPausedStream,
-            () -> startStream(HEALTHY_STREAM, 0).waitForCompletion(),
-            this::runMerges);
-    for (Task task : writerTasks) {
-      startTask(
-          () -> {
-            task.runTask();
-            unfinishedWriterCount.countDown();
-          });
-    }
+        "Starting 3 stream processes, 2 merge jobs, a delete job, 2 dashboards, compaction and cleanup");
+    IntStream.range(1, DemoBatch.WRITER_KINDS.size()).forEach(this::startWriter);
     startTask(this::killNodes);
     for (int index = 0; index < DASHBOARD_COUNT; index++) {
       startPeriodicTask(DASHBOARD_INTERVAL, TableJobs::refreshDashboard);
@@ -120,6 +105,19 @@ final class DemoScenario implements AutoCloseable {
   private void killWriters() {
     executor.shutdownNow();
     writers.forEach(WriterProcess::killProcess);
+  }
+
+  private void startWriter(int writerIndex) {
+    startTask(
+        () -> {
+          switch (writerIndex) {
+            case KILLED_STREAM -> runKilledStream();
+            case PAUSED_STREAM -> runPausedStream();
+            case DemoBatch.HEALTHY_STREAM -> startStream(writerIndex, 0).waitForCompletion();
+            default -> runStatements(writerIndex);
+          }
+          unfinishedWriterCount.countDown();
+        });
   }
 
   private void runKilledStream() throws IOException, InterruptedException {
@@ -159,18 +157,18 @@ final class DemoScenario implements AutoCloseable {
     retry.waitForCompletion();
   }
 
-  private void runMerges() throws IOException, InterruptedException {
+  private void runStatements(int writerIndex) throws IOException, InterruptedException {
     try (TableJobs jobs = openClient()) {
-      for (DemoBatch batch : listBatches(DemoBatch.MERGE_INDEX, MERGE_COUNT)) {
-        waitForHealthyStream((batch.batchNumber() - 1) * BATCHES_PER_MERGE + 1);
-        JobResult result = jobs.mergeBatch(batch);
+      for (DemoBatch batch : DemoBatch.listBatches(writerIndex)) {
+        waitForHealthyStream(batch.getTrigger().batchNumber());
+        long version = jobs.runStatement(batch).version();
         eventLog.accept(
-            "Merge %d rewrote %s as version %d; its blind rerun got version %d"
+            "%s committed batch %d as version %d; its blind rerun got version %d"
                 .formatted(
+                    batch.toBatchId().writerId(),
                     batch.batchNumber(),
-                    formatCount(result.removed().fileCount(), "file"),
-                    result.version(),
-                    jobs.mergeBatch(batch).version()));
+                    version,
+                    jobs.runStatement(batch).version()));
       }
     }
   }
@@ -203,7 +201,7 @@ final class DemoScenario implements AutoCloseable {
             .formatted(
                 history.findHighestVersion(),
                 history.countBatches(),
-                listInputBatches().size(),
+                DemoBatch.listAllBatches().size(),
                 formatCount(history.getObservations().size(), "dashboard read"),
                 formatCount(deletedFileCount.get(), "file")));
   }
@@ -221,7 +219,7 @@ final class DemoScenario implements AutoCloseable {
       Verification verification = jobs.loadTable().verifyTable();
       DemoChecker checker = new DemoChecker(history);
       return List.of(
-          DemoChecker.checkRows(listInputBatches(), jobs.readAllRows()),
+          checker.checkRows(DemoBatch.listAllBatches(), jobs.readAllRows()),
           checker.checkReruns(),
           checker.checkAtomicity(),
           checker.checkFreshness(),
@@ -234,23 +232,8 @@ final class DemoScenario implements AutoCloseable {
     }
   }
 
-  private static List<DemoBatch> listInputBatches() {
-    List<DemoBatch> batches = new ArrayList<>(List.of(BACKFILL));
-    batches.addAll(listBatches(DemoBatch.MERGE_INDEX, MERGE_COUNT));
-    for (int stream : List.of(KILLED_STREAM, PAUSED_STREAM, HEALTHY_STREAM)) {
-      batches.addAll(listBatches(stream, StreamWriter.BATCH_COUNT));
-    }
-    return batches;
-  }
-
-  private static List<DemoBatch> listBatches(int writerIndex, int batchCount) {
-    return IntStream.rangeClosed(1, batchCount)
-        .mapToObj(number -> new DemoBatch(writerIndex, number))
-        .toList();
-  }
-
   private void waitForHealthyStream(int batchNumber) throws IOException, InterruptedException {
-    DemoBatch batch = new DemoBatch(HEALTHY_STREAM, batchNumber);
+    DemoBatch batch = new DemoBatch(DemoBatch.HEALTHY_STREAM, batchNumber);
     Processes.waitUntil(batch + " is committed", STEP_TIMEOUT, () -> history.isAcknowledged(batch));
   }
 

@@ -1,5 +1,6 @@
 package io.tablelog.cli.demo;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.cli.demo.DemoHistory.GroupSummary;
 import io.tablelog.cli.demo.DemoHistory.Observation;
 import io.tablelog.client.Catalog;
@@ -26,7 +27,7 @@ final class TableJobs implements AutoCloseable {
   static final Duration RETENTION = Duration.ofSeconds(15);
 
   private static final String DASHBOARD_SQL =
-      "SELECT id // %d, count(*), count(DISTINCT id), min(score), max(score) FROM %s GROUP BY 1"
+      "SELECT id // %d, count(*), count(DISTINCT id), sum(score)::bigint FROM %s GROUP BY 1"
           .formatted(DemoBatch.GROUP_SIZE, DemoBatch.TABLE_NAME);
 
   private final Catalog catalog;
@@ -48,8 +49,13 @@ final class TableJobs implements AutoCloseable {
     return commitJob(engine.appendRows(table, backfill.createSource()), backfill);
   }
 
-  JobResult mergeBatch(DemoBatch batch) {
-    return commitJob(engine.mergeRows(loadTable(), batch.createSource(), List.of("id")), batch);
+  /** Commits a batch of a merge or delete job. */
+  JobResult runStatement(DemoBatch batch) {
+    return commitJob(
+        batch.getKind() == DemoBatch.Kind.DELETE
+            ? engine.deleteRows(loadTable(), "id = " + Iterables.getOnlyElement(batch.listIds()))
+            : engine.mergeRows(loadTable(), batch.createSource(), List.of("id")),
+        batch);
   }
 
   /** Returns the number of files that the compaction replaced. */
@@ -86,7 +92,7 @@ final class TableJobs implements AutoCloseable {
       Map<Long, GroupSummary> groups = new HashMap<>();
       for (List<?> row : result) {
         long[] values = row.stream().mapToLong(value -> ((Number) value).longValue()).toArray();
-        groups.put(values[0], new GroupSummary(values[1], values[2], values[3], values[4]));
+        groups.put(values[0], new GroupSummary(values[1], values[2], values[3]));
       }
       history.addObservation(
           new Observation(minimumVersion, result.getScans().get(0).version(), groups));
