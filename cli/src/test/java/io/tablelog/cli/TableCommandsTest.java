@@ -93,6 +93,18 @@ class TableCommandsTest {
   }
 
   @Test
+  void reportsDeletedRowsOfListedFiles() throws IOException {
+    assertThat(runner.runCommand("files", "t", "--json").errorOutput()).isEmpty();
+    appendRows(3, "99,c\n" + "100,c\n".repeat(20));
+    runner.runText("delete", "t", "--where", "id = 99", "--no-batch-id");
+    CommandRunner.Result result = runner.runCommand("files", "t", "--where", "tag = 'c'", "--json");
+    JsonNode file = CommandRunner.parseJson(result.output()).get(0);
+    assertThat(file.get("row_count").asLong()).isEqualTo(20);
+    assertThat(file.at("/deletion_vector/deleted_row_count").asLong()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("1 deleted row");
+  }
+
+  @Test
   void showsHistoryAndChanges() {
     JsonNode history = runner.runJson("history", "t");
     assertThat(history.findValuesAsText("version")).containsExactly("1", "2", "3");

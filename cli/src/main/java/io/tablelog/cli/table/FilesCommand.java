@@ -1,6 +1,7 @@
 package io.tablelog.cli.table;
 
 import com.google.common.collect.Iterators;
+import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Schema;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Mixin;
 public final class FilesCommand extends TableCommand {
   @Mixin private final FileFilterOption filter = new FileFilterOption();
   @Mixin private final VersionOptions versionOptions = new VersionOptions();
+  private long deletedRowCount;
 
   @Override
   void runWithTable(Table table) {
@@ -26,8 +28,17 @@ public final class FilesCommand extends TableCommand {
     printItems(
         Iterators.transform(
             snapshot.iterateFiles(filter.getPredicate(snapshot)).iterator(),
-            file -> FileView.describeFile(table, schema, file)),
+            file -> {
+              deletedRowCount += file.getPhysicalRowCount() - file.getLiveRowCount();
+              return FileView.describeFile(table, schema, file);
+            }),
         FileView.HEADER,
         FileView::toCells);
+    if (deletedRowCount > 0) {
+      getConsole()
+          .printMessage(
+              "These files also store %s, which their deletion vectors list. `tablelog query` returns the table's rows."
+                  .formatted(Quantities.formatCount(deletedRowCount, "deleted row")));
+    }
   }
 }
