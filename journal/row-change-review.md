@@ -62,11 +62,12 @@ These ran on 38 machines of 8 cores. Promise seeds 71 and 72 had passed before, 
 | The promise check, 240 s each | 73 to 77, 79 to 87 | 75, 82 and 83 broke `DOCUMENTED_OUTCOME`, and no other rule |
 
 **The nine programs**, such as 5010, end at a merge in which several source rows match one target row. Delta refuses it, and Tablelog accepts it. The four that were read have `NOT MATCHED BY SOURCE` and no
-`MATCHED` clause, for which the manual allows this. The generator does not yet expect that difference.
+`MATCHED` clause, for which the manual allows this. The generator no longer draws that combination, for which Delta gives no reference rows.
 
 **The promise check found a regression.** A query whose version expired while it ran got `DamagedObjectException` from the new reader. The first release threw `ObjectNotFoundException`, which the demo also catches.
 With that exception passed through, eight runs of those three seeds had no violation, but they lasted only 160 s. Two of seed 83's four errors were a missing object inside a
-`CompletionException`. Their stack traces were not kept, so that wrapper's origin is open, and this change may not remove it.
+`CompletionException`. The wrapper was the checker's own: its reader joins the future of `readVectors`, and unwraps only a `StorageException`. A missing
+vector was a `DamagedObjectException` too, so the same change covers it.
 
 **Seed 4022664** is a fault of the simulation's own compaction job. It relies on `advanceReadVersion()` to report a restore, but a compaction is told only about the exact files that it removes. The job
 missed revived rows, and the log refused its commit by the row count. The real compactor compares positions. When the simulated job compares rows, only 4053271 fails among the first 100,000 seeds.

@@ -40,10 +40,14 @@ final class Merges {
         choices.drawChance(30) ? " AND " + expressions.generateCondition(joinScope) : "";
     String clauses = "";
     while (clauses.isEmpty()) {
+      int matchedCount = choices.pickValue(0, 1, 1, 2, 3);
+      // Without a MATCHED clause, several matches are unambiguous, and Tablelog accepts them.
+      // Delta does so only in a statement that has no NOT MATCHED BY SOURCE clause either.
+      boolean mayChangeUnmatchedRows = matchedCount > 0 || !join.mayMatchTwice();
       clauses =
           generateClauses(
                   "MATCHED",
-                  choices.pickValue(0, 1, 1, 2, 3),
+                  matchedCount,
                   joinScope,
                   () -> choices.drawChance(30) ? "UPDATE SET *" : generateChange(table, joinScope))
               + generateClauses(
@@ -53,7 +57,7 @@ final class Merges {
                   () -> generateInsert(table, sourceScope))
               + generateClauses(
                   "NOT MATCHED BY SOURCE",
-                  choices.pickValue(0, 0, 0, 1, 2),
+                  mayChangeUnmatchedRows ? choices.pickValue(0, 0, 0, 1, 2) : 0,
                   targetScope,
                   () -> generateChange(table, targetScope));
     }
