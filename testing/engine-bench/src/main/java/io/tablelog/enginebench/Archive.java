@@ -8,15 +8,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** An unpacked release archive. The benchmark uses only its documented commands and jars. */
 record Archive(Path directory) {
   /** Starts a simulated store with S3's latency, and two table servers. */
-  Deployment startCluster(Path runDirectory) throws IOException, InterruptedException {
-    JsonNode cluster =
+  ClusterDescription startCluster(Path runDirectory) throws IOException, InterruptedException {
+    return new ClusterDescription(
         runCommand(
             Map.of(),
             "cluster",
@@ -24,14 +23,7 @@ record Archive(Path directory) {
             "--directory=" + runDirectory.resolve("cluster"),
             "--storage-nodes=1",
             "--table-servers=2",
-            "--profile=s3-standard");
-    Map<String, String> environment = new HashMap<>();
-    cluster.get("environment").forEachEntry((name, value) -> environment.put(name, value.asText()));
-    return new Deployment(
-        environment,
-        "s3://" + cluster.get("bucket").asText() + "/peers",
-        cluster.get("iceberg_rest_endpoint").asText(),
-        runDirectory.toString());
+            "--profile=s3-standard"));
   }
 
   void stopCluster(Path runDirectory) throws IOException, InterruptedException {

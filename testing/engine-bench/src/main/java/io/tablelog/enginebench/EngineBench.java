@@ -14,8 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -68,6 +69,27 @@ public final class EngineBench implements Callable<Integer> {
   @Option(names = "--threads", description = "The task threads of each Spark application.")
   private int threadCount = 4;
 
+  @Option(names = "--merge-interval", description = "The seconds between each job's large merges.")
+  private int mergeIntervalSeconds = 60;
+
+  @Option(names = "--appends-only", description = "Run no merge and no delete, as a baseline.")
+  private boolean isAppendOnly;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description =
+          "Use the running, empty cluster that this output of `cluster up --json` describes.")
+  private @Nullable Path clusterFile;
+
+  @Option(
+      names = "--machine-count",
+      description = "With --cluster, the machines that share the jobs.")
+  private int machineCount = 1;
+
+  @Option(names = "--machine-index", description = "This machine's index. Machine 0 reports.")
+  private int machineIndex;
+
   @Option(
       names = "--keep-files",
       description = "Keep the run's directory, with its logs and tables.")
@@ -86,6 +108,13 @@ public final class EngineBench implements Callable<Integer> {
       System.err.println("--local-disk and several formats need --statements");
       return CommandLine.ExitCode.USAGE;
     }
+    if (machineIndex < 0
+        || machineIndex >= machineCount
+        || (machineCount > 1 && (clusterFile == null || timesStatements))) {
+      System.err.println(
+          "Several machines need --cluster and a --machine-index below --machine-count, and exclude --statements");
+      return CommandLine.ExitCode.USAGE;
+    }
     Settings settings =
         new Settings(
             rowCount,
@@ -93,23 +122,24 @@ public final class EngineBench implements Callable<Integer> {
             writerCount,
             plansPerSecond,
             Duration.ofSeconds(durationSeconds),
-            threadCount);
+            threadCount,
+            Duration.ofSeconds(mergeIntervalSeconds),
+            !isAppendOnly);
     Archive archive = new Archive(archiveDirectory);
     Path directory = Files.createTempDirectory("engine-bench");
     System.err.println("The run's directory is " + directory);
-    Deployment deployment =
-        usesLocalDisk
-            ? new Deployment(
-                Map.of("TABLELOG_WAREHOUSE", directory + "/warehouse"),
-                directory + "/peers",
-                "",
-                directory.toString())
-            : archive.startCluster(directory);
     boolean isValid;
-    try {
-      isValid = runAndReport(archive, deployment, settings);
-    } finally {
-      if (!usesLocalDisk) {
+    if (usesLocalDisk) {
+      isValid = compareStatements(Deployment.ofLocalDisk(directory), settings);
+    } else if (clusterFile != null) {
+      ClusterDescription cluster =
+          new ClusterDescription(new JsonMapper().readTree(clusterFile.toFile()));
+      isValid = runOnCluster(archive, cluster, directory, settings);
+    } else {
+      ClusterDescription cluster = archive.startCluster(directory);
+      try {
+        isValid = runOnCluster(archive, cluster, directory, settings);
+      } finally {
         archive.stopCluster(directory);
       }
     }
@@ -119,18 +149,29 @@ public final class EngineBench implements Callable<Integer> {
     return isValid ? 0 : 1;
   }
 
-  private boolean runAndReport(Archive archive, Deployment deployment, Settings settings)
+  private boolean runOnCluster(
+      Archive archive, ClusterDescription cluster, Path directory, Settings settings)
       throws IOException, InterruptedException {
+    Deployment deployment = cluster.toDeployment(directory);
+    if (timesStatements) {
+      return compareStatements(deployment, settings);
+    }
+    TableFormat format = createFormat(formatNames.get(0), deployment);
+    try (MachineGroup machines = new MachineGroup(deployment, machineIndex, machineCount)) {
+      Optional<ScenarioReport> report =
+          new Scenario(archive, deployment, machines, format, settings).runScenario();
+      if (report.isPresent()) {
+        printReport(report.get());
+      }
+      return report.map(ScenarioReport::valid).orElse(true);
+    }
+  }
+
+  private boolean compareStatements(Deployment deployment, Settings settings) throws IOException {
     List<TableFormat> formats =
         formatNames.stream().distinct().map(name -> createFormat(name, deployment)).toList();
-    if (timesStatements) {
-      StatementComparison.Report report =
-          new StatementComparison(deployment, formats, settings).runComparison();
-      printReport(report);
-      return report.valid();
-    }
-    ScenarioReport report =
-        new Scenario(archive, deployment, formats.get(0), settings).runScenario();
+    StatementComparison.Report report =
+        new StatementComparison(deployment, formats, settings).runComparison();
     printReport(report);
     return report.valid();
   }

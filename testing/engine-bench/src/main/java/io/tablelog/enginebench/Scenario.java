@@ -22,41 +22,61 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 
 /** The main job: streams, merges, deletes, compaction and dashboards on one table at once. */
-record Scenario(Archive archive, Deployment deployment, TableFormat format, Settings settings) {
+record Scenario(
+    Archive archive,
+    Deployment deployment,
+    MachineGroup machines,
+    TableFormat format,
+    Settings settings) {
   private static final int WRITERS_PER_PROCESS = 30;
+  private static final String SAMPLES = "samples";
 
   /** Gives a peer's one application as many task threads as Tablelog's applications have. */
   private static final int SPARK_APPLICATION_COUNT = 6;
 
-  ScenarioReport runScenario() throws IOException, InterruptedException {
+  /** Runs this machine's jobs. Only the coordinator returns a report. */
+  Optional<ScenarioReport> runScenario() throws IOException, InterruptedException {
     int processorCount = Runtime.getRuntime().availableProcessors();
     try (SparkSession spark = SparkTable.startSpark(deployment, List.of(format), processorCount)) {
       SparkTable table = new SparkTable(spark, format, Deployment.TABLE);
-      new SparkTable(spark, format, Deployment.WARM_UP_TABLE).createTable();
-      table.createTable();
-      table.loadRows(settings);
+      if (machines.isCoordinator()) {
+        new SparkTable(spark, format, Deployment.WARM_UP_TABLE).createTable();
+        table.createTable();
+      }
+      machines.waitForAll("created");
+      table.loadDays(settings, machines::ownsItem);
+      machines.waitForAll("loaded");
+      Instant start = runWorkers();
+      if (!machines.isCoordinator()) {
+        return Optional.empty();
+      }
 
-      List<Sample> samples = new ArrayList<>();
-      Instant start = runWorkers(samples);
-
+      List<Sample> samples =
+          machines.gatherValues(SAMPLES, Sample[].class).stream().flatMap(Stream::of).toList();
       SparkSession reader = spark.newSession();
       List<Commit> history =
           format instanceof PeerFormat peer
               ? peer.readHistory(reader, table.getFullName())
               : archive.readHistory(deployment);
       RowDigest digest = RowDigest.readDigest(reader, table.getFullName());
-      return ScenarioReport.createReport(settings, start, samples, history, digest);
+      return Optional.of(ScenarioReport.createReport(settings, start, samples, history, digest));
     }
   }
 
-  /** Adds the samples of all workers to {@code samples}, and returns when their tasks started. */
-  private Instant runWorkers(List<Sample> samples) throws IOException {
+  /** Publishes the samples of this machine's workers, and returns when their tasks started. */
+  private Instant runWorkers() throws IOException, InterruptedException {
     try (Closer closer = Closer.create()) {
       List<WorkerProcess> workers = new ArrayList<>();
+      int assignmentIndex = 0;
       for (Map.Entry<Assignment, String> entry : assignJobs().entrySet()) {
+        if (!machines.ownsItem(assignmentIndex++)) {
+          continue;
+        }
         Path directory = Path.of(deployment.directory(), "worker-" + workers.size());
         WorkerProcess worker =
             new WorkerProcess(
@@ -67,17 +87,19 @@ record Scenario(Archive archive, Deployment deployment, TableFormat format, Sett
       for (WorkerProcess worker : workers) {
         worker.waitUntilReady();
       }
-      if (!(format instanceof PeerFormat)) {
+      if (machines.isCoordinator() && !(format instanceof PeerFormat)) {
         Process compaction = archive.startCompaction(deployment);
         closer.register(() -> compaction.destroyForcibly().onExit().join());
       }
-      Instant start = Instant.now().plusSeconds(1);
+      Instant start = machines.waitForAll("ready").plusSeconds(3);
       for (WorkerProcess worker : workers) {
         worker.startTasks(start, settings.duration());
       }
+      List<Sample> samples = new ArrayList<>();
       for (WorkerProcess worker : workers) {
         samples.addAll(worker.readSamples());
       }
+      machines.publishValue(SAMPLES, samples);
       return start;
     }
   }

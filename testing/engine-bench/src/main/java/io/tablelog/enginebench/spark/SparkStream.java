@@ -61,6 +61,6 @@ record SparkStream(SparkTable table, Job job, String checkpointLocation) {
   private DataStreamWriter<Row> configureWriter(Dataset<Row> rows) {
     return rows.writeStream()
         .option("checkpointLocation", checkpointLocation)
-        .trigger(Trigger.ProcessingTime(job.kind().getInterval().toMillis()));
+        .trigger(Trigger.ProcessingTime(job.getInterval().toMillis()));
   }
 }

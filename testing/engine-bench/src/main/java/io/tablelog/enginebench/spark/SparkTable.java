@@ -7,6 +7,7 @@ import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.io.FileInfo;
@@ -51,7 +52,13 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
 
   /** Inserts the rows that the table has before the jobs start, with one statement for each day. */
   public void loadRows(Settings settings) {
+    loadDays(settings, day -> true);
+  }
+
+  /** Like {@link #loadRows}, but only for the days that {@code isSelected} accepts. */
+  public void loadDays(Settings settings, IntPredicate isSelected) {
     IntStream.range(0, settings.dayCount())
+        .filter(isSelected)
         .parallel()
         .forEach(day -> session.sql(formatInsert(RowRange.ofLoadedDay(settings, day))));
   }

@@ -45,16 +45,20 @@ public record Dashboards(Deployment deployment, Settings settings) implements As
         declarePlans(planCount, recorder);
       }
       String group = getGroup(number);
-      Duration dueOffset = Duration.ofSeconds(number).dividedBy(settings.plansPerSecond());
+      Duration dueOffset = getDueOffset(number);
       if (!recorder.isOverdue(dueOffset)) {
         recorder.timeCall(group, group, number, dueOffset, due -> runPlan(catalog, due));
       }
     }
   }
 
-  private static void declarePlans(long planCount, Recorder recorder) {
+  private Duration getDueOffset(long number) {
+    return Duration.ofSeconds(number).dividedBy(settings.plansPerSecond());
+  }
+
+  private void declarePlans(long planCount, Recorder recorder) {
     for (long number = 0; number < planCount; number++) {
-      recorder.declareCall(getGroup(number), getGroup(number), number);
+      recorder.declareCall(getGroup(number), getGroup(number), number, getDueOffset(number));
     }
   }
 

@@ -33,7 +33,7 @@ record FlinkStreams(Deployment deployment, List<Job> jobs) {
   }
 
   private void executeJob(Job job) throws Exception {
-    Duration interval = job.kind().getInterval();
+    Duration interval = job.getInterval();
     RowRange rows = job.getAppendedRows(0, job.getBatchCount() * Job.ROWS_PER_APPEND);
     TypeInformation<Row> rowType =
         Types.ROW(

@@ -52,7 +52,7 @@ public final class Recorder {
   /** Records all batches of {@code job} as unfinished. */
   public void declareBatches(Job job) {
     for (long batchNumber = 0; batchNumber < job.getBatchCount(); batchNumber++) {
-      declareCall(job.kind().getLabel(), job.getName(), batchNumber);
+      declareCall(job.kind().getLabel(), job.getName(), batchNumber, job.getDueOffset(batchNumber));
     }
   }
 
@@ -60,7 +60,7 @@ public final class Recorder {
   public void runBatches(Job job, Call call) {
     declareBatches(job);
     for (long batchNumber = 0; batchNumber < job.getBatchCount(); batchNumber++) {
-      Duration dueOffset = job.getPhase().plus(job.kind().getInterval().multipliedBy(batchNumber));
+      Duration dueOffset = job.getDueOffset(batchNumber);
       if (!timeCall(job.kind().getLabel(), job.getName(), batchNumber, dueOffset, call)
           && job.kind().isAppend()) {
         return;
@@ -70,14 +70,18 @@ public final class Recorder {
 
   /** Replaces the outcome of a batch. */
   public void recordBatch(Job job, long batchNumber, double latencyMs, @Nullable String error) {
-    recordSample(new Sample(job.kind().getLabel(), job.getName(), batchNumber, latencyMs, error));
+    long dueOffsetMs = job.getDueOffset(batchNumber).toMillis();
+    recordSample(
+        new Sample(
+            job.kind().getLabel(), job.getName(), batchNumber, dueOffsetMs, latencyMs, error));
   }
 
   /** Records a call as unfinished, unless it has an outcome. */
-  void declareCall(String group, String jobName, long batchNumber) {
+  void declareCall(String group, String jobName, long batchNumber, Duration dueOffset) {
     samples.putIfAbsent(
         new CallId(jobName, batchNumber),
-        new Sample(group, jobName, batchNumber, Double.POSITIVE_INFINITY, null));
+        new Sample(
+            group, jobName, batchNumber, dueOffset.toMillis(), Double.POSITIVE_INFINITY, null));
   }
 
   private void recordSample(Sample sample) {
@@ -90,12 +94,18 @@ public final class Recorder {
     try {
       call.runCall(batchNumber);
       double latencyMs = getElapsedTime().minus(dueOffset).toNanos() / 1e6;
-      recordSample(new Sample(group, jobName, batchNumber, latencyMs, null));
+      recordSample(new Sample(group, jobName, batchNumber, dueOffset.toMillis(), latencyMs, null));
       return true;
     } catch (Exception failure) {
       LOG.error("job={} failed in batchNumber={}", jobName, batchNumber, failure);
       recordSample(
-          new Sample(group, jobName, batchNumber, Double.POSITIVE_INFINITY, failure.toString()));
+          new Sample(
+              group,
+              jobName,
+              batchNumber,
+              dueOffset.toMillis(),
+              Double.POSITIVE_INFINITY,
+              failure.toString()));
       return false;
     }
   }

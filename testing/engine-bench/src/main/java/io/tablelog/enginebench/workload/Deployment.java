@@ -3,6 +3,7 @@ package io.tablelog.enginebench.workload;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Serializable;
+import java.nio.file.Path;
 import java.util.Map;
 
 /**
@@ -19,6 +20,15 @@ public record Deployment(
 
   /** A table with the same columns, on which processes compile their code before the run. */
   public static final String WARM_UP_TABLE = "warm_up";
+
+  /** Returns a deployment with no cluster, whose warehouses are under {@code directory}. */
+  public static Deployment ofLocalDisk(Path directory) {
+    return new Deployment(
+        Map.of("TABLELOG_WAREHOUSE", directory + "/warehouse"),
+        directory + "/peers",
+        "",
+        directory.toString());
+  }
 
   public String getTablelogWarehouse() {
     return getVariable("TABLELOG_WAREHOUSE");

@@ -13,35 +13,27 @@ import java.util.SplittableRandom;
 public record Job(Settings settings, Kind kind, int index) implements Serializable {
   public static final int ROWS_PER_APPEND = 200;
 
+  private static final Duration STREAM_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration DELETE_INTERVAL = Duration.ofSeconds(20);
   private static final int ROWS_PER_UPSERT = 1000;
   private static final int STREAMED_DAY_COUNT = 8;
 
   /** A prime, so that a writer's keys spread over its day. */
   private static final int APPEND_STRIDE = 7919;
 
-  /** What a job does, and how often. A batch that is due early waits for its predecessor. */
+  /** What a job does. */
   public enum Kind {
-    JAVA_WRITER(10),
-    SPARK_STREAM(10),
-    FLINK_STREAM(10),
+    JAVA_WRITER,
+    SPARK_STREAM,
+    FLINK_STREAM,
     /** Upserts 1% of the keys of every day. */
-    MERGE(60),
+    MERGE,
     /** Upserts 1,000 keys of the busiest day, in {@code foreachBatch}. */
-    STREAM_MERGE(10),
+    STREAM_MERGE,
     /** Upserts 1,000 keys, spread over all days. */
-    SCATTERED_MERGE(10),
+    SCATTERED_MERGE,
     /** Deletes one user that the first writer has appended, without naming the day. */
-    DELETE(20);
-
-    private final Duration interval;
-
-    Kind(int intervalSeconds) {
-      interval = Duration.ofSeconds(intervalSeconds);
-    }
-
-    public Duration getInterval() {
-      return interval;
-    }
+    DELETE;
 
     public boolean isAppend() {
       return this == JAVA_WRITER || this == SPARK_STREAM || this == FLINK_STREAM;
@@ -57,15 +49,29 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     return kind.getLabel() + "_" + index;
   }
 
+  /** Returns the time between batches. A batch that is due early waits for its predecessor. */
+  public Duration getInterval() {
+    return switch (kind) {
+      case MERGE -> settings.mergeInterval();
+      case DELETE -> DELETE_INTERVAL;
+      default -> STREAM_INTERVAL;
+    };
+  }
+
   public long getBatchCount() {
-    return Math.max(1, settings.duration().dividedBy(kind.interval));
+    return Math.max(1, settings.duration().dividedBy(getInterval()));
   }
 
   /** Returns when the first batch is due. Appends spread evenly, and the merges overlap. */
   public Duration getPhase() {
-    long periodMs = Kind.JAVA_WRITER.interval.toMillis();
+    long periodMs = STREAM_INTERVAL.toMillis();
     return Duration.ofMillis(
         kind == Kind.MERGE ? periodMs : new SplittableRandom(~index).nextLong(periodMs));
+  }
+
+  /** Returns when a batch is due, from the start of the run. */
+  public Duration getDueOffset(long batchNumber) {
+    return getPhase().plus(getInterval().multipliedBy(batchNumber));
   }
 
   /** Returns rows {@code start} to {@code end}, exclusive, of all that this writer appends. */

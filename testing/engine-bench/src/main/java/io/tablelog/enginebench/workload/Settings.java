@@ -10,6 +10,8 @@ import java.util.List;
  *
  * @param writerCount the number of appending jobs, in all engines together
  * @param threadCount the number of task threads of each Spark application
+ * @param mergeInterval the time between the batches of a large merge job
+ * @param runsStatements whether any merge or delete job runs
  */
 public record Settings(
     long rowCount,
@@ -17,7 +19,9 @@ public record Settings(
     int writerCount,
     int plansPerSecond,
     Duration duration,
-    int threadCount)
+    int threadCount,
+    Duration mergeInterval,
+    boolean runsStatements)
     implements Serializable {
   private static final int MERGE_COUNT = 3;
   private static final int WRITERS_PER_SPARK_STREAM = 50;
@@ -29,9 +33,13 @@ public record Settings(
           "rowCount=%d must be a multiple of dayCount=%d, with at least 1000 rows in each day"
               .formatted(rowCount, dayCount));
     }
-    if (writerCount < 3 || plansPerSecond < 1 || duration.toSeconds() < 1 || threadCount < 1) {
+    if (writerCount < 3
+        || plansPerSecond < 1
+        || duration.toSeconds() < 1
+        || threadCount < 1
+        || mergeInterval.toSeconds() < 1) {
       throw new IllegalArgumentException(
-          "A run needs at least 3 writers, 1 plan a second, 1 second and 1 thread");
+          "A run needs at least 3 writers, 1 plan a second and 1 thread, and times of at least 1 second");
     }
   }
 
@@ -53,9 +61,11 @@ public record Settings(
     addJobs(jobs, Job.Kind.JAVA_WRITER, writerCount - sparkCount - flinkCount);
     addJobs(jobs, Job.Kind.SPARK_STREAM, sparkCount);
     addJobs(jobs, Job.Kind.FLINK_STREAM, flinkCount);
-    addJobs(jobs, Job.Kind.MERGE, MERGE_COUNT);
-    addJobs(jobs, Job.Kind.STREAM_MERGE, 1);
-    addJobs(jobs, Job.Kind.DELETE, 1);
+    if (runsStatements) {
+      addJobs(jobs, Job.Kind.MERGE, MERGE_COUNT);
+      addJobs(jobs, Job.Kind.STREAM_MERGE, 1);
+      addJobs(jobs, Job.Kind.DELETE, 1);
+    }
     return jobs;
   }
 

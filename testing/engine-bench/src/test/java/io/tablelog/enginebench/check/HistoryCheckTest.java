@@ -12,9 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryCheckTest {
-  private final Settings settings = new Settings(4000, 2, 5, 1, Duration.ofSeconds(10), 1);
+  private final Settings settings =
+      new Settings(4000, 2, 5, 1, Duration.ofSeconds(10), 1, Duration.ofMinutes(1), true);
   private final List<Sample> samples =
-      Lists.transform(settings.listJobs(), job -> new Sample("any", job.getName(), 0, 1, null));
+      Lists.transform(settings.listJobs(), job -> new Sample("any", job.getName(), 0, 0, 1, null));
   private final List<Commit> history =
       Lists.transform(
           settings.listJobs(), job -> new Commit(job.getName(), 0, 0, Job.ROWS_PER_APPEND, 1));
