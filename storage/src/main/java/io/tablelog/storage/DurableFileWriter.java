@@ -19,6 +19,7 @@ final class DurableFileWriter {
   /** The child of the root that holds unpublished files. It is not part of the key space. */
   static final String STAGING_DIRECTORY = ".tablelog-staging";
 
+  private static final String LOCK_FILE_NAME = "tablelog-replace.lock";
   private static final Duration ABANDONED_FILE_AGE = Duration.ofDays(1);
   private static final int MAX_PUBLISH_ATTEMPTS = 100;
 
@@ -62,12 +63,27 @@ final class DurableFileWriter {
   /** Creates or replaces {@code target} and returns true. */
   boolean replaceFile(Path target, Content content) throws IOException {
     return writeFile(
-        target,
-        content,
-        stagedFile -> {
-          Files.move(stagedFile, target, StandardCopyOption.ATOMIC_MOVE);
-          return true;
-        });
+        target, content, stagedFile -> runExclusively(() -> moveFile(stagedFile, target)));
+  }
+
+  /**
+   * Replaces {@code target} and returns true if it exists and has the ETag {@code expectedEtag}.
+   */
+  boolean replaceIfMatch(Path target, Content content, String expectedEtag) throws IOException {
+    // The first check only avoids creating the parent directories of an absent file.
+    return Files.isRegularFile(target)
+        && writeFile(
+            target,
+            content,
+            stagedFile ->
+                runExclusively(
+                    () -> hasEtag(target, expectedEtag) && moveFile(stagedFile, target)));
+  }
+
+  /** Deletes {@code target} if it exists. The caller synchronizes its directory. */
+  void deleteFile(Path target) throws IOException {
+    initializeRoot();
+    var unused = runExclusively(() -> Files.deleteIfExists(target));
   }
 
   /** Makes the directory entries from the root to {@code path} durable. */
@@ -82,6 +98,35 @@ final class DurableFileWriter {
         // A concurrent delete removed the file and its empty directory.
       }
     }
+  }
+
+  /**
+   * A file system has no conditional rename, so every change to an existing file holds one lock.
+   * The operating system releases it when its process ends. Creation and reads need no lock.
+   */
+  private boolean runExclusively(IoOperation<Boolean> change) throws IOException {
+    // A file lock belongs to the whole JVM. An interned string is one monitor for all class
+    // loaders.
+    synchronized (LOCK_FILE_NAME.intern()) {
+      try (FileChannel channel =
+          FileChannel.open(
+              stagingDirectory.resolve(LOCK_FILE_NAME),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        var unused = channel.lock();
+        return change.runOperation();
+      }
+    }
+  }
+
+  private static boolean hasEtag(Path file, String etag) throws IOException {
+    return Files.isRegularFile(file)
+        && StoredObject.computeEtag(Files.readAllBytes(file)).equals(etag);
+  }
+
+  private static boolean moveFile(Path stagedFile, Path target) throws IOException {
+    Files.move(stagedFile, target, StandardCopyOption.ATOMIC_MOVE);
+    return true;
   }
 
   private boolean writeFile(Path target, Content content, Publisher publisher) throws IOException {
@@ -133,7 +178,8 @@ final class DurableFileWriter {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(stagingDirectory)) {
       for (Path file : files) {
         try {
-          if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
+          if (!file.endsWith(LOCK_FILE_NAME)
+              && Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
             Files.delete(file);
           }
         } catch (NoSuchFileException ignored) {

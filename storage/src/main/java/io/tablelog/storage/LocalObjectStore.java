@@ -97,6 +97,14 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return submitIo(
+        key,
+        () ->
+            writer.replaceIfMatch(resolveKey(key), path -> Files.write(path, bytes), expectedEtag));
+  }
+
+  @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     return submitWrite(
         key, () -> writer.replaceFile(resolveKey(key), path -> Files.write(path, bytes)));
@@ -203,7 +211,7 @@ public final class LocalObjectStore implements ObjectStore {
     Map<Path, Path> deletedFileByDirectory = new HashMap<>();
     for (Path path : paths) {
       if (lister.findAttributes(path).filter(BasicFileAttributes::isRegularFile).isPresent()) {
-        Files.deleteIfExists(path);
+        writer.deleteFile(path);
         deletedFileByDirectory.put(path.getParent(), path);
       }
     }

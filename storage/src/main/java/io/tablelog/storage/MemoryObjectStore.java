@@ -36,7 +36,10 @@ public final class MemoryObjectStore implements ObjectStore {
     return runNow(
         () ->
             findObject(key)
-                .map(object -> new StoredObject(object.bytes().clone(), object.lastModified())));
+                .map(
+                    object ->
+                        new StoredObject(
+                            object.bytes().clone(), object.lastModified(), object.etag())));
   }
 
   @Override
@@ -64,6 +67,19 @@ public final class MemoryObjectStore implements ObjectStore {
             objects.putIfAbsent(validateKey(key), createObject(bytes)) == null
                 ? CreateResult.CREATED
                 : CreateResult.ALREADY_EXISTS);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return runNow(
+        () -> {
+          StoredObject replacement = createObject(bytes);
+          return replacement.equals(
+              objects.computeIfPresent(
+                  validateKey(key),
+                  (unused, current) ->
+                      current.etag().equals(expectedEtag) ? replacement : current));
+        });
   }
 
   @Override

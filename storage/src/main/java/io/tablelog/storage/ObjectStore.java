@@ -12,10 +12,10 @@ import java.util.concurrent.CompletableFuture;
  * <p>Methods do not throw: their futures fail with {@link StorageException}. An error is never
  * reported as an absent object. A key that violates {@link ObjectKeys} is a permanent error.
  *
- * <p>{@code getObject}, {@code getRange}, {@code headObject}, {@code createIfAbsent} and {@code
- * putObject} make one attempt with a timeout, so that the caller controls retries and hedging. The
- * other operations retry transient errors. Callers must not modify an array while a write of it is
- * in progress.
+ * <p>{@code getObject}, {@code getRange}, {@code headObject}, {@code createIfAbsent}, {@code
+ * replaceIfMatch} and {@code putObject} make one attempt with a timeout, so that the caller
+ * controls retries and hedging. The other operations retry transient errors. Callers must not
+ * modify an array while a write of it is in progress.
  */
 public interface ObjectStore extends AutoCloseable {
   /** Reads a whole object. The result is empty only if the store confirmed that it is absent. */
@@ -35,6 +35,14 @@ public interface ObjectStore extends AutoCloseable {
    * {@link CreateResult#UNKNOWN}; permanent errors, such as denied access, fail the future.
    */
   CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes);
+
+  /**
+   * Atomically replaces an object if its {@link StoredObject#etag} is {@code expectedEtag}. The
+   * result is false if the object has another ETag or is absent; an earlier request of the same
+   * caller may have replaced it. After a retryable failure, the write may still take effect, under
+   * the same condition.
+   */
+  CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag);
 
   /** Creates or replaces an object. After a retryable failure, the write may still take effect. */
   CompletableFuture<Void> putObject(String key, byte[] bytes);

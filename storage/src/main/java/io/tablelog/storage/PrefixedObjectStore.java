@@ -40,6 +40,11 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return store.replaceIfMatch(directory + key, bytes, expectedEtag);
+  }
+
+  @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     return store.putObject(directory + key, bytes);
   }

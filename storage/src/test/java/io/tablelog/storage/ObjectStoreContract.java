@@ -104,6 +104,33 @@ public abstract class ObjectStoreContract {
     }
   }
 
+  @Test
+  void replacesOneVersionOnceUnderContention() {
+    putText("a/b", "initial");
+    for (int round = 0; round < 20; round++) {
+      String etag = getEtag("a/b");
+      String prefix = "round " + round + ", writer ";
+      List<CompletableFuture<Boolean>> attempts =
+          IntStream.range(0, 8)
+              .mapToObj(
+                  index -> store.replaceIfMatch("a/b", (prefix + index).getBytes(UTF_8), etag))
+              .toList();
+      List<Boolean> results = attempts.stream().map(CompletableFuture::join).toList();
+      assertThat(results).containsOnlyOnce(true);
+      assertThat(store.replaceIfMatch("a/b", new byte[1], etag).join()).isFalse();
+      assertThat(getText("a/b")).isEqualTo(prefix + results.indexOf(true));
+    }
+  }
+
+  @Test
+  protected void doesNotRecreateDeletedObjectByConditionalReplace() {
+    putText("a/b", "x");
+    String etag = getEtag("a/b");
+    store.deleteObjects(List.of("a/b")).join();
+    assertThat(store.replaceIfMatch("a/b", new byte[1], etag).join()).isFalse();
+    assertThat(store.getObject("a/b").join()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1000, 17 << 20})
   void transfersFile(int byteCount) throws IOException {
@@ -201,6 +228,10 @@ public abstract class ObjectStoreContract {
 
   protected String getText(String key) {
     return new String(store.getObject(key).join().orElseThrow().bytes(), UTF_8);
+  }
+
+  private String getEtag(String key) {
+    return store.getObject(key).join().orElseThrow().etag();
   }
 
   private List<String> listKeys(String prefix, String startAfter) {

@@ -42,6 +42,12 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
   }
 
   @Override
+  public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return sendRequest(
+        Method.PUT, key, () -> storage.objects.replaceIfMatch(key, bytes, expectedEtag));
+  }
+
+  @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     return sendRequest(Method.PUT, key, () -> storage.objects.putObject(key, bytes));
   }

@@ -20,8 +20,9 @@ import java.util.function.Supplier;
  * upload of a small file is a single request, and reads the file on the calling thread.
  *
  * <p>{@link #createIfAbsent} never gives {@link CreateResult#UNKNOWN}: an outcome that stays
- * unknown fails the future. {@link CreateResult#ALREADY_EXISTS} may be caused by an earlier copy of
- * the same call. Closing this store does not close the underlying one.
+ * unknown fails the future. {@link CreateResult#ALREADY_EXISTS}, and a false result of {@link
+ * #replaceIfMatch}, may be caused by an earlier copy of the same call. Closing this store does not
+ * close the underlying one.
  */
 public final class HedgingObjectStore implements ObjectStore {
   /** 25 MB/s, about half of what one connection to S3 uploads. */
@@ -66,6 +67,12 @@ public final class HedgingObjectStore implements ObjectStore {
         writeDelay,
         bytes.length,
         () -> store.createIfAbsent(key, bytes).thenApply(result -> requireKnown(key, result)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return hedgeRequest(
+        writeDelay, bytes.length, () -> store.replaceIfMatch(key, bytes, expectedEtag));
   }
 
   @Override

@@ -79,7 +79,10 @@ public final class S3ObjectStore implements ObjectStore {
             return Optional.empty();
           }
           return Optional.of(
-              new StoredObject(response.requireSuccess().body(), response.getLastModified()));
+              new StoredObject(
+                  response.requireSuccess().body(),
+                  response.getLastModified(),
+                  response.requireHeader("ETag")));
         });
   }
 
@@ -128,6 +131,22 @@ public final class S3ObjectStore implements ObjectStore {
             }
             throw e;
           }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return requestExecutor.submitOperation(
+        () -> {
+          S3Response response =
+              transport.sendRequest(
+                  new S3Request(SdkHttpMethod.PUT, resolveKey(key), bytes)
+                      .addHeader("If-Match", expectedEtag));
+          if (response.getStatus() == 412 || response.isKeyAbsent()) {
+            return false;
+          }
+          response.requireNoError();
+          return true;
         });
   }
 

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +70,11 @@ class MinioObjectStoreTest extends ObjectStoreContract {
   static void stopServer() {
     server.destroyForcibly().onExit().join();
   }
+
+  @Test
+  @Override
+  @Disabled("MinIO 2025-01-20 ignores If-Match for an absent key (docs/storage.md)")
+  protected void doesNotRecreateDeletedObjectByConditionalReplace() {}
 
   @Override
   protected ObjectStore createStore() {
