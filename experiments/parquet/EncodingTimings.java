@@ -143,7 +143,7 @@ public final class EncodingTimings {
   }
 
   private static Path writeWithTablelog(List<RowBatch> batches, Path directory) throws IOException {
-    FileEncoder file = new FileEncoder(new FileSchema(COLUMNS), directory);
+    FileEncoder file = new FileEncoder(new FileSchema(COLUMNS), () -> directory);
     for (RowBatch batch : batches) {
       file.writeBatch(batch);
     }

@@ -48,7 +48,7 @@ public final class RowJobTimings {
       runPlain("SET TimeZone = 'UTC'; SET memory_limit = '8GB'; SET temp_directory = '@/spill'");
       compareJobs(rowCount);
     } finally {
-      Database.deleteDirectory(directory);
+      ScratchDirectory.deleteDirectory(directory);
     }
   }
 
@@ -117,7 +117,7 @@ public final class RowJobTimings {
           newFiles.removeAll(originalFiles);
           table.restoreVersion(version);
           table.getObjectStore().deleteObjects(newFiles.stream().map(DataFile::getPath).toList()).join();
-          Database.deleteDirectory(directory.resolve("output"));
+          ScratchDirectory.deleteDirectory(directory.resolve("output"));
         });
   }
 

@@ -2,10 +2,9 @@ package io.tablelog.data.engine;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +25,7 @@ public final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
   private final ScratchDirectory scratch;
+  private final Path directory;
   private final Properties properties = new Properties();
   private final FileStores fileStores;
   private final ProgressListener progress;
@@ -43,6 +43,7 @@ public final class Database implements AutoCloseable {
       ProgressListener progress,
       boolean fileAccessAllowed) {
     this.scratch = new ScratchDirectory(temporaryDirectory);
+    this.directory = scratch.getPath();
     this.fileStores = fileStores;
     this.progress = progress;
     this.fileAccessAllowed = fileAccessAllowed;
@@ -62,7 +63,7 @@ public final class Database implements AutoCloseable {
   /** Opens a connection with its own temporary tables and files. */
   public Session openSession() {
     try {
-      return new Session(this, openConnection(), createDirectory(scratch.getPath(), "job-"));
+      return new Session(this, openConnection(), createDirectory(directory, "job-"));
     } catch (SQLException e) {
       throw Session.translateError(e);
     }
@@ -80,7 +81,7 @@ public final class Database implements AutoCloseable {
       }
     }
     properties.setProperty(
-        "temp_directory", createDirectory(scratch.getPath(), "spill-").toString());
+        "temp_directory", createDirectory(directory, "spill-").toString());
     rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
     TextFunction.registerFunction(rootConnection);
     return configureConnection(rootConnection.duplicate());
@@ -110,7 +111,7 @@ public final class Database implements AutoCloseable {
   /** Returns the options of a writer that spills to this database's temporary directory. */
   public synchronized WriterOptions getWriterOptions() {
     checkState(!closed, "The engine is closed");
-    return WriterOptions.DEFAULT.withTemporaryDirectory(scratch.getPath());
+    return WriterOptions.DEFAULT.withTemporaryDirectory(directory);
   }
 
   public FileStores getFileStores() {
@@ -126,17 +127,6 @@ public final class Database implements AutoCloseable {
       return Files.createTempDirectory(Files.createDirectories(parent), prefix).toAbsolutePath();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot create a directory in " + parent + ": " + e, e);
-    }
-  }
-
-  /** Deletes temporary files. A failure is logged, because it must not hide a commit's outcome. */
-  public static void deleteDirectory(Path directory) {
-    try {
-      if (Files.exists(directory)) {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot delete temporary directory {}: {}", directory, e.toString());
     }
   }
 

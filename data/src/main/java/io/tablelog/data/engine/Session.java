@@ -1,6 +1,7 @@
 package io.tablelog.data.engine;
 
 import io.tablelog.client.TablelogException;
+import io.tablelog.parquet.store.ScratchDirectory;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -117,7 +118,7 @@ public final class Session implements AutoCloseable {
     } catch (SQLException e) {
       throw translateError(e);
     } finally {
-      Database.deleteDirectory(directory);
+      ScratchDirectory.deleteDirectory(directory);
     }
   }
 }

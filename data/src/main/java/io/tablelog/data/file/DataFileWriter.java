@@ -10,12 +10,12 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Scalars;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.format.FileRules;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
@@ -65,7 +65,7 @@ public final class DataFileWriter {
               .toList();
       return uploadFiles(written);
     } finally {
-      Database.deleteDirectory(directory);
+      ScratchDirectory.deleteDirectory(directory);
     }
   }
 

@@ -35,7 +35,7 @@ final class DeletedRows {
       Function<DataFile, LocalFile> getLocalFile,
       DeletionVectorReader vectors,
       Path directory) {
-    FileEncoder encoder = new FileEncoder(new FileSchema(COLUMNS), directory);
+    FileEncoder encoder = new FileEncoder(new FileSchema(COLUMNS), () -> directory);
     RowBatch batch = new RowBatch(COLUMNS);
     long fileIndex = 0;
     for (List<DataFile> group : Lists.partition(files, MAX_VECTOR_COUNT)) {

@@ -20,6 +20,7 @@ import io.tablelog.data.engine.Sql;
 import io.tablelog.data.file.LocalFile.Layout;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -192,6 +193,6 @@ public final class LocalFiles implements AutoCloseable {
   /** Deletes the downloads. */
   @Override
   public void close() {
-    Database.deleteDirectory(directory);
+    ScratchDirectory.deleteDirectory(directory);
   }
 }

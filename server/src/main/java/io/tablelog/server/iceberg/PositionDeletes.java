@@ -13,6 +13,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;
 import io.tablelog.parquet.write.WriterOptions;
@@ -105,9 +106,9 @@ final class PositionDeletes {
   }
 
   private static byte[] encodeFile(String dataLocation, RoaringBitmap positions) {
-    FileEncoder encoder = new FileEncoder(SCHEMA, WriterOptions.DEFAULT.temporaryDirectory());
     RowBatch batch = new RowBatch(SCHEMA.getColumns());
-    try {
+    try (var scratch = new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory())) {
+      FileEncoder encoder = new FileEncoder(SCHEMA, scratch::getPath);
       for (List<Integer> group : Iterables.partition(positions, RowBatch.TARGET_ROW_COUNT)) {
         batch.clearRows();
         group.forEach(position -> batch.appendRow(new Object[] {dataLocation, (long) position}));
@@ -117,8 +118,6 @@ final class PositionDeletes {
       return Files.readAllBytes(file);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    } finally {
-      encoder.discardFile();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tablelog.spark.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.read.TableReader;
@@ -29,8 +31,11 @@ public record TableFiles(StorageAccess storage, String location, TableDefinition
         configuration.getInt("spark.executor.cores", Runtime.getRuntime().availableProcessors());
     long memoryByteCount =
         Math.max(MIN_WRITER_BYTE_COUNT, Runtime.getRuntime().maxMemory() / 4 / taskCount);
+    // Spark's directory is private to this process. Only in its parent does the next process find
+    // the files that a kill leaves.
+    Path localDirectory = Path.of(Utils.getLocalDir(configuration)).toAbsolutePath();
     return WriterOptions.DEFAULT
-        .withTemporaryDirectory(Path.of(Utils.getLocalDir(configuration)))
+        .withTemporaryDirectory(requireNonNull(localDirectory.getParent()))
         .withMemoryByteCount(Math.min(WriterOptions.DEFAULT.memoryByteCount(), memoryByteCount));
   }
 

@@ -7,6 +7,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;
@@ -37,7 +38,7 @@ final class ExternalSorter implements AutoCloseable {
   private final FileSchema schema;
   private final RowOrder order;
   private final WriterOptions options;
-  private final List<Path> temporaryFiles = new ArrayList<>();
+  private final ScratchDirectory scratch;
   private List<DataFile> runs = new ArrayList<>();
   private RowBatch buffer;
 
@@ -52,6 +53,7 @@ final class ExternalSorter implements AutoCloseable {
                 .mapToInt(columns::indexOf)
                 .toArray());
     this.options = options;
+    this.scratch = new ScratchDirectory(options.temporaryDirectory());
     this.buffer = new RowBatch(columns);
   }
 
@@ -86,7 +88,7 @@ final class ExternalSorter implements AutoCloseable {
 
   @Override
   public void close() {
-    temporaryFiles.forEach(path -> path.toFile().delete());
+    scratch.close();
   }
 
   private void sortBuffer(Consumer<RowBatch> sink) {
@@ -134,22 +136,17 @@ final class ExternalSorter implements AutoCloseable {
   }
 
   private DataFile writeRun(Consumer<Consumer<RowBatch>> produceRows) {
-    FileEncoder file = new FileEncoder(schema, options.temporaryDirectory());
+    FileEncoder file = new FileEncoder(schema, scratch::getPath);
     try {
       produceRows.accept(batch -> appendToRun(file, batch));
       Path path = file.finishLocalFile().toAbsolutePath().normalize();
-      temporaryFiles.add(path);
       return DataFile.builder()
           .setPath(path.toString())
           .setByteCount(Files.size(path))
           .setRowCount(file.getRowCount())
           .build();
     } catch (IOException e) {
-      file.discardFile();
       throw new UncheckedIOException(e);
-    } catch (RuntimeException e) {
-      file.discardFile();
-      throw e;
     }
   }
 

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class FileContent {
   private static final int MAX_SINGLE_REQUEST_BYTE_COUNT = 4 << 20;
 
-  private final Path temporaryDirectory;
+  private final Supplier<Path> directory;
   private final List<byte[]> bufferedParts = new ArrayList<>();
   private @Nullable Path temporaryFile;
   private long byteCount;
 
-  FileContent(Path temporaryDirectory) {
-    this.temporaryDirectory = temporaryDirectory;
+  FileContent(Supplier<Path> directory) {
+    this.directory = directory;
   }
 
   long getByteCount() {
@@ -46,7 +47,7 @@ final class FileContent {
   @CanIgnoreReturnValue
   Path spillBytes() throws IOException {
     if (temporaryFile == null) {
-      temporaryFile = Files.createTempFile(temporaryDirectory, "tablelog-", ".parquet");
+      temporaryFile = Files.createTempFile(directory.get(), null, ".parquet");
     }
     try (OutputStream output =
         new BufferedOutputStream(Files.newOutputStream(temporaryFile, StandardOpenOption.APPEND))) {
@@ -73,7 +74,7 @@ final class FileContent {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  void discardContent() {
+  private void discardContent() {
     bufferedParts.clear();
     if (temporaryFile != null) {
       temporaryFile.toFile().delete();

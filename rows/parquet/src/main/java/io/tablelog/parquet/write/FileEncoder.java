@@ -8,6 +8,7 @@ import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.write.ChunkEncoder.WrittenChunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -54,10 +56,13 @@ public final class FileEncoder {
   private long encodedByteCount;
   private long bufferedByteCount;
 
-  /** Creates an encoder that uses {@code temporaryDirectory} only for a large file. */
-  public FileEncoder(FileSchema schema, Path temporaryDirectory) {
+  /**
+   * Creates an encoder. Only a large file needs {@code directory}, which must be in a {@link
+   * ScratchDirectory}.
+   */
+  public FileEncoder(FileSchema schema, Supplier<Path> directory) {
     this.schema = schema;
-    this.content = new FileContent(temporaryDirectory);
+    this.content = new FileContent(directory);
     content.appendBytes(MAGIC);
   }
 
@@ -66,15 +71,10 @@ public final class FileEncoder {
     writeRows(batch, null, 0, batch.getRowCount());
   }
 
-  /** Completes the file in the temporary directory. The caller deletes it. */
+  /** Completes the file in the temporary directory. */
   public Path finishLocalFile() throws IOException {
     writeFooter();
     return content.spillBytes();
-  }
-
-  /** Deletes what was written so far. */
-  public void discardFile() {
-    content.discardContent();
   }
 
   /** Writes the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes. */

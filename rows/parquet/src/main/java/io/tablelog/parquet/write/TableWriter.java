@@ -8,6 +8,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class TableWriter implements AutoCloseable {
   private final ObjectStore store;
   private final Supplier<String> allocatePath;
   private final WriterOptions options;
+  private final ScratchDirectory scratch;
   private final FileSchema schema;
   private final PartitionSplitter splitter;
   private final RowBatch pendingRows;
@@ -64,6 +66,7 @@ public final class TableWriter implements AutoCloseable {
     this.store = store;
     this.allocatePath = allocatePath;
     this.options = options;
+    this.scratch = new ScratchDirectory(options.temporaryDirectory());
     this.schema =
         new FileSchema(options.hasLineage() ? RowLineage.appendColumns(columns) : columns);
     this.splitter = new PartitionSplitter(definition);
@@ -131,8 +134,8 @@ public final class TableWriter implements AutoCloseable {
   /** Discards unfinished files. Uploaded files that no commit adds are left to cleanup. */
   @Override
   public void close() {
-    openFiles.values().forEach(FileEncoder::discardFile);
     openFiles.clear();
+    scratch.close();
   }
 
   /** Returns the number of distinct partitions among the rows that are no longer pending. */
@@ -166,7 +169,7 @@ public final class TableWriter implements AutoCloseable {
           finishFile(openFiles.keySet().iterator().next());
         }
         partitions.add(partition);
-        file = new FileEncoder(schema, options.temporaryDirectory());
+        file = new FileEncoder(schema, scratch::getPath);
         openFiles.put(partition, file);
       } else {
         countMemory(file, -1);

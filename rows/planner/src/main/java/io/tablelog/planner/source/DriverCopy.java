@@ -1,11 +1,11 @@
 package io.tablelog.planner.source;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.io.IOException;
@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.slf4j.LoggerFactory;
 
 /**
  * Looks up rows of a stored source in the driver. Streams can append more matching keys in a second
@@ -32,7 +31,8 @@ final class DriverCopy implements SourceLookup, AutoCloseable {
   private final Buckets buckets;
   private final ObjectStore tableStore;
   private final Queue<RowBlock> fetchedBlocks = new ConcurrentLinkedQueue<>();
-  private @Nullable Path directory;
+  private final ScratchDirectory scratch =
+      new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory());
   private @Nullable ObjectStore localStore;
 
   DriverCopy(Buckets buckets, ObjectStore tableStore) {
@@ -45,8 +45,8 @@ final class DriverCopy implements SourceLookup, AutoCloseable {
     if (new FileStores.StoredFile(tableStore, runs.get(0).getPath()).findLocalPath().isPresent()) {
       return;
     }
+    Path directory = scratch.getPath();
     try {
-      directory = Files.createTempDirectory("tablelog-source-");
       long byteCount = runs.stream().mapToLong(SortedRun::getByteCount).sum();
       if (Files.getFileStore(directory).getUsableSpace() < 2 * byteCount) {
         return;
@@ -102,13 +102,6 @@ final class DriverCopy implements SourceLookup, AutoCloseable {
     if (localStore != null) {
       localStore.close();
     }
-    if (directory != null) {
-      try {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-      } catch (IOException e) {
-        // The statement may have committed, so this must not fail it.
-        LoggerFactory.getLogger(DriverCopy.class).warn("Cannot delete directory={}", directory, e);
-      }
-    }
+    scratch.close();
   }
 }
