@@ -69,6 +69,7 @@ public final class FaultInjector {
     return new RequestPlan(
         drawOutcome(current, kind, key, random),
         (long) (latencyMillis * 1e6),
+        (long) (latencyMillis * 1e6 * random.nextDouble()),
         TimeUnit.MILLISECONDS.toNanos(current.lateWriteDelayMillis),
         bandwidth > 0 ? bandwidth : profile.uploadBytesPerSecond,
         bandwidth > 0 ? bandwidth : profile.downloadBytesPerSecond);

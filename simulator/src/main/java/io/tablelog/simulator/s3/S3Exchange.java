@@ -17,8 +17,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One S3 request, timed by its plan. The operation starts a third of the way through the planned
- * latency and the response is held until its end, so replication is within that latency.
+ * One S3 request, timed by its plan. The operation starts at a uniformly drawn moment of the
+ * planned latency, and the response is held until that latency and the operation have both ended.
  */
 final class S3Exchange implements Exchange {
   private static final long MAX_READ_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -70,7 +70,7 @@ final class S3Exchange implements Exchange {
   @Override
   public CompletableFuture<Response> finishRequest() {
     long uploadedNanos = getUploadedNanos();
-    long executionNanos = uploadedNanos + plan.latencyNanos() / 3;
+    long executionNanos = uploadedNanos + plan.executionDelayNanos();
     long responseNanos = uploadedNanos + plan.latencyNanos();
     CompletableFuture<Response> response =
         switch (plan.outcome()) {
