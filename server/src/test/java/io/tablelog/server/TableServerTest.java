@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Context;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
@@ -121,6 +122,28 @@ class TableServerTest extends ServerFixture {
             "tablelog_request_duration_seconds_count{method=\"commit\"}",
             "jvm_memory_used_bytes")
         .doesNotContain("missing");
+  }
+
+  @Test
+  void exportsOneDurationForEachHold() throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.recordRead(Predicates.alwaysTrue());
+      transaction.requestHold(Duration.ofSeconds(10));
+      writeFile(table, transaction);
+      appendBatch(table, "writer", 1);
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class);
+      assertThat(transaction.advanceReadVersion()).hasSize(1);
+      transaction.commitWithoutBatchId();
+    }
+    // On a slow machine, the hold's outcome is "expired".
+    assertThat(fetchPath(server, "/metrics").body().lines())
+        .filteredOn(line -> line.startsWith("tablelog_hold_duration_seconds_count"))
+        .singleElement()
+        .asString()
+        .endsWith(" 1");
   }
 
   @Test

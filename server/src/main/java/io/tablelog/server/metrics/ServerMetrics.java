@@ -14,12 +14,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,9 +75,20 @@ public final class ServerMetrics {
           .classicOnly()
           .classicUpperBounds(0.001, 0.005, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10)
           .register(registry);
+  private final Histogram holdDurations =
+      Histogram.builder()
+          .name("tablelog_hold_duration_seconds")
+          .help("The time from a hold's grant to the acknowledgement of its end, or to its expiry.")
+          .labelNames("outcome")
+          .withoutExemplars()
+          .classicOnly()
+          .classicUpperBounds(0.05, 0.1, 0.125, 0.15, 0.175, 0.2, 0.25, 0.3, 0.4, 0.6, 1.2, 10)
+          .register(registry);
+  private final HoldTimer holdTimer;
 
   public ServerMetrics(Scheduler scheduler) {
     this.scheduler = scheduler;
+    this.holdTimer = new HoldTimer(scheduler, this::recordHold);
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
   }
@@ -114,8 +127,25 @@ public final class ServerMetrics {
     deletions.inc(deletedObjectCount);
   }
 
-  /** Records the answer to a request that commits an entry. */
-  public void recordEntry(String table, Entry entry, CommitResponse response, long latencyNanos) {
+  /** Records the answer to a request that commits any record. */
+  public void recordCommit(CommitRequest request, CommitResponse response, long latencyNanos) {
+    holdTimer.recordResponse(request, response);
+    if (request.getRecord().hasEntry()) {
+      recordEntry(request.getTable(), request.getRecord().getEntry(), response, latencyNanos);
+    }
+  }
+
+  private void recordHold(String table, HoldTimer.Outcome outcome, Duration duration) {
+    String label = Ascii.toLowerCase(outcome.name());
+    holdDurations.labelValues(label).observe(duration.toNanos() / 1e9);
+    LOG.atInfo()
+        .addKeyValue(TABLE_LABEL, table)
+        .addKeyValue("outcome", label)
+        .addKeyValue("duration_ms", duration.toMillis())
+        .log("A hold ended");
+  }
+
+  private void recordEntry(String table, Entry entry, CommitResponse response, long latencyNanos) {
     Refusal refusal = response.getRefusal();
     if (refusal.getReason() == Refusal.Reason.TABLE_DROPPED) {
       return;

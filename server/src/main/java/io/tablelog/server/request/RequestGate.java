@@ -169,13 +169,7 @@ public final class RequestGate {
       return serveRequest(new TableRequest.Commit(authorized), context)
           .thenApply(
               response -> {
-                if (authorized.getRecord().hasEntry()) {
-                  metrics.recordEntry(
-                      authorized.getTable(),
-                      authorized.getRecord().getEntry(),
-                      response,
-                      scheduler.getNanoTime() - startNanos);
-                }
+                metrics.recordCommit(authorized, response, scheduler.getNanoTime() - startNanos);
                 return response;
               });
     }
