@@ -1,5 +1,6 @@
 package io.tablelog.enginebench.worker;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public record Sample(
     double latencyMs,
     @Nullable String error)
     implements Serializable {
+  @JsonIgnore
   public boolean isSuccessful() {
     return Double.isFinite(latencyMs);
   }
