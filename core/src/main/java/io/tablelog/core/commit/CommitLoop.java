@@ -1,13 +1,10 @@
 package io.tablelog.core.commit;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
-import io.tablelog.core.format.BatchKey;
-import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
@@ -20,7 +17,6 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestClass;
 import io.tablelog.core.service.RequestContext;
-import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -28,12 +24,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Commits requests to one table, for a server or a direct client. All requests that wait while one
@@ -49,7 +43,6 @@ public final class CommitLoop {
   private final HeadProbe probe;
   private final LogReader log;
   private final LogWriter writer;
-  private final CommitPreparer preparer;
   private final Scheduler scheduler;
   private final Runnable creationListener;
   private final Executor loop;
@@ -58,10 +51,10 @@ public final class CommitLoop {
   private final BatchTracker batches = new BatchTracker();
   private final Reservations reservations;
   private final DelayedCommits delayed;
-  private final Contention contention;
+  private final Pacing pacing;
   private final InboxReader inboxReader;
   private final InboxWriter inboxWriter;
-  private final BurstGathering gathering;
+  private final CommitAdmission admission;
   private boolean roundRunning;
 
   /**
@@ -77,7 +70,7 @@ public final class CommitLoop {
       HeadProbe probe,
       LogReader log,
       LogWriter writer,
-      CommitPreparer preparer,
+      HistoryChecker history,
       Scheduler scheduler,
       String serverAddress,
       Runnable creationListener) {
@@ -85,17 +78,26 @@ public final class CommitLoop {
     this.probe = probe;
     this.log = log;
     this.writer = writer;
-    this.preparer = preparer;
     this.scheduler = scheduler;
     this.creationListener = creationListener;
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
     this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
     this.delayed = new DelayedCommits(scheduler, loop, this::enqueueCommit);
-    this.contention = new Contention(serverAddress, scheduler);
-    this.inboxReader =
-        new InboxReader(store, follower, contention, scheduler, loop, this::startCommit);
+    this.pacing = new Pacing(serverAddress, scheduler);
+    this.inboxReader = new InboxReader(store, follower, pacing, scheduler, loop, this::startCommit);
     this.inboxWriter = new InboxWriter(store, scheduler);
-    this.gathering = new BurstGathering(scheduler, loop);
+    this.admission =
+        new CommitAdmission(
+            follower,
+            probe,
+            log,
+            history,
+            batches,
+            pacing,
+            inboxWriter,
+            scheduler,
+            loop,
+            this::enqueueCommit);
   }
 
   /** Commits {@code request}. A storage failure or a cancellation leaves the outcome unknown. */
@@ -117,84 +119,9 @@ public final class CommitLoop {
   }
 
   private void startCommit(PendingCommit pending) {
-    CommitRequest request = pending.request;
-    RequestValidator.validateRequest(request);
+    RequestValidator.validateRequest(pending.request);
     var unused = writer.verifyStore();
-    // Staged lists are read only after the request has proved to be neither redirected nor
-    // repeated.
-    CompletableFuture<Void> loaded =
-        LoadedCommit.isStaged(request) ? completedFuture(null) : preparer.loadFiles(pending);
-    resumeAfter(
-        loaded.thenCompose(ignored -> probe.openLog()), pending, () -> admitCommit(pending, false));
-  }
-
-  /** Answers the request if durable state suffices; otherwise prepares it, and then queues it. */
-  private void admitCommit(PendingCommit pending, boolean historyChecked) {
-    pending.context.checkCancellation();
-    TableState state = follower.getState();
-    inboxWriter.resumeCopy(pending);
-    if (resolveByReceipt(pending, state)) {
-      return;
-    }
-    batches.advanceTo(state);
-    List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
-    Optional<BatchRecord> original = batches.findCommitted(keys, pending.batchLookups);
-    LoadedCommit loaded = pending.loaded;
-    boolean isExact = batches.isExact(keys, pending.batchLookups);
-    if (isExact && original.isPresent()) {
-      deliverAnswer(
-          pending,
-          Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original.get()),
-          state);
-    } else if (contention.shouldRedirect(pending.request, state.position())) {
-      redirectCommit(pending, state);
-
-    } else if (!isExact) {
-      prepareCommit(pending, () -> preparer.lookUpBatch(pending), historyChecked);
-    } else if (loaded == null) {
-      prepareCommit(pending, () -> preparer.loadFiles(pending), false);
-    } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal(pending)) {
-      prepareCommit(pending, () -> preparer.checkHistory(pending, loaded), true);
-    } else if (pending.request.hasHold() && hasRefusal(pending) && !pending.headConfirmed) {
-      // The refusal then needs no I/O, during which its hold would already delay others.
-      enqueueOnConfirmedHead(pending);
-    } else {
-      enqueueCommit(pending);
-    }
-  }
-
-  /** Returns false if no copy of the request has landed up to {@code state}, and it may land. */
-  private boolean resolveByReceipt(PendingCommit pending, TableState state) {
-    Decision decision = pending.checkReceipt(log, state.getSequence());
-    if (decision instanceof Answer answer) {
-      deliverAnswer(pending, answer, state);
-    } else if (decision == Postponed.LEFT_TO_WRITER) {
-      dropCommit(pending, state);
-    } else if (decision != null) {
-      InboxCopy copy = requireNonNull(pending.inboxCopy);
-      prepareCommit(pending, () -> copy.searchLog(log, state.getSequence()), false);
-    }
-    return decision != null;
-  }
-
-  private static boolean hasRefusal(PendingCommit pending) {
-    return pending.historyCheck != null && pending.historyCheck.refusal() != null;
-  }
-
-  private void prepareCommit(
-      PendingCommit pending, Supplier<CompletableFuture<Void>> step, boolean historyChecked) {
-    scheduler.execute(
-        () ->
-            resumeAfter(
-                Futures.callOperation(step), pending, () -> admitCommit(pending, historyChecked)));
-  }
-
-  private <T> void resumeAfter(
-      CompletableFuture<T> step, PendingCommit pending, Runnable continuation) {
-    Futures.observeOutcome(
-        step.thenRunAsync(continuation, loop),
-        unused -> {},
-        pending.response::completeExceptionally);
+    admission.startCommit(pending);
   }
 
   private void enqueueCommit(PendingCommit pending) {
@@ -204,23 +131,21 @@ public final class CommitLoop {
     } else {
       queue.addLast(pending);
     }
-    gathering.recordArrival();
     if (!roundRunning) {
       roundRunning = true;
       // Requests that are already on their way to the queue join this round.
-      continueRound(
-          gathering.gatherRequests(contention.getAttemptTime()), List.of(), unused -> startRound());
+      continueRound(pacing.awaitBurst(queue::size, loop), List.of(), unused -> startRound());
     }
   }
 
   private void startRound() {
     if (queue.isEmpty()) {
       roundRunning = false;
-      contention.recordIdle();
+      pacing.recordIdle();
       return;
     }
-    if (contention.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
-      Duration backoff = contention.drawBackoff();
+    if (pacing.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
+      Duration backoff = pacing.drawBackoff();
       CompletableFuture<Void> waited =
           backoff.isZero() ? completedFuture(null) : scheduler.completeAfter(backoff);
       List<PendingCommit> arrived = List.copyOf(queue);
@@ -244,7 +169,7 @@ public final class CommitLoop {
     long startNanos = scheduler.getNanoTime();
     LogFile headFile = log.findCached(state.getSequence());
     LogObject head = headFile == null ? LogObject.getDefaultInstance() : headFile.body();
-    if (contention.defersToWriter(head)) {
+    if (pacing.defersToWriter(head)) {
       leaveInbox(state);
     }
     try {
@@ -260,7 +185,7 @@ public final class CommitLoop {
         return;
       }
       LogObject object =
-          round.buildObject(attemptId, contention.getServerAddress(), inboxReader.createOffer());
+          round.buildObject(attemptId, pacing.getServerAddress(), inboxReader.createOffer());
       LogWriter.Attempt attempt = writer.createLogFile(object);
       follower.prepareLogFile(attempt.proposed());
       creation = attempt.winner();
@@ -274,7 +199,7 @@ public final class CommitLoop {
   private void leaveInbox(TableState state) {
     inboxReader.stopPolling();
     Predicate<PendingCommit> isFromInbox = pending -> pending.inboxRequest != null;
-    queue.stream().filter(isFromInbox).forEach(pending -> dropCommit(pending, state));
+    queue.stream().filter(isFromInbox).forEach(pending -> admission.dropCommit(pending, state));
     queue.removeIf(isFromInbox);
   }
 
@@ -283,20 +208,20 @@ public final class CommitLoop {
    * to wait for it. A server has yet to notice them unless it has made an offer.
    */
   private boolean delegateRound(Round round, TableState state, LogObject head) {
-    boolean acceptsOffer = contention.acceptsOffer(head);
-    if (!acceptsOffer && !contention.isStarvedByServer()) {
+    boolean acceptsOffer = pacing.acceptsOffer(head);
+    if (!acceptsOffer && !pacing.isStarvedByServer()) {
       return false;
     }
     boolean expectsReceipts =
         inboxWriter.storeCommits(
-            round.getLocalCommits(), state, head.getInboxOffer(), contention.getInboxTimeout(head));
+            round.getLocalCommits(), state, head.getInboxOffer(), pacing.getInboxTimeout(head));
     return acceptsOffer && expectsReceipts;
   }
 
   /** Refusals are not logged, so the next round decides the requests again at the new head. */
   private void waitForReceipts(LogObject head, List<Decided> decided) {
     discardRound(head.getSequence() + 1, decided);
-    Duration delay = contention.getInboxTimeout(head).dividedBy(PROBES_PER_INBOX_TIMEOUT);
+    Duration delay = pacing.getInboxTimeout(head).dividedBy(PROBES_PER_INBOX_TIMEOUT);
     continueRound(scheduler.completeAfter(delay), List.of(), unused -> startRound());
   }
 
@@ -307,29 +232,19 @@ public final class CommitLoop {
 
   /** Decides queued requests, and adds those whose answers await the object to {@code decided}. */
   private void fillRound(Round round, TableState state, List<Decided> decided) {
-    List<PendingCommit> deferred = new ArrayList<>();
     delayed.drainTo(queue);
-    LargeRequestBudget budget = new LargeRequestBudget(queue);
+    List<PendingCommit> deferred = Pacing.deferLargeRequests(queue);
     try {
       while (!queue.isEmpty() && !round.isFull()) {
         PendingCommit pending = queue.element();
-        if (pending.context.isCancelled()) {
-          dropCommit(queue.remove(), state);
-          continue;
-        }
-        if (resolveByReceipt(pending, state)) {
+        if (admission.tryReclaimCommit(pending, state)) {
           queue.remove();
           continue;
         }
-        if (contention.shouldRedirect(pending.request, state.position())) {
-          redirectCommit(queue.remove(), state);
-          continue;
-        }
-        Decision decision =
-            budget.tryCharge(pending) ? round.decideCommit(pending) : Postponed.NEEDS_NEXT_ROUND;
+        Decision decision = round.decideCommit(pending);
         queue.remove();
         if (decision instanceof Answer answer && round.isEmpty()) {
-          answerWithoutWrite(pending, answer, state);
+          admission.answerWithoutWrite(pending, answer, state);
         } else if (decision instanceof Answer answer) {
           decided.add(new Decided(pending, answer));
         } else if (decision instanceof Decision.Delayed delay) {
@@ -337,9 +252,9 @@ public final class CommitLoop {
         } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
           deferred.add(pending);
         } else if (decision == Postponed.LEFT_TO_WRITER) {
-          dropCommit(pending, state);
+          admission.dropCommit(pending, state);
         } else {
-          admitAgain(pending);
+          admission.readmitCommit(pending);
         }
       }
     } finally {
@@ -347,35 +262,11 @@ public final class CommitLoop {
     }
   }
 
-  /** A stale state could refuse a batch that has committed, so the head is confirmed first. */
-  private void answerWithoutWrite(PendingCommit pending, Answer answer, TableState state) {
-    if (pending.headConfirmed) {
-      deliverAnswer(pending, answer, state);
-    } else {
-      enqueueOnConfirmedHead(pending);
-    }
-  }
-
-  private void enqueueOnConfirmedHead(PendingCommit pending) {
-    resumeAfter(
-        probe.confirmHead(),
-        pending,
-        () -> {
-          pending.headConfirmed = true;
-          enqueueCommit(pending);
-        });
-  }
-
-  private void admitAgain(PendingCommit pending) {
-    resumeAfter(completedFuture(pending), pending, () -> admitCommit(pending, false));
-  }
-
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
-    contention.recordAttemptTime(scheduler.getNanoTime() - startNanos);
-    gathering.recordAttemptEnd();
+    pacing.recordAttempt(scheduler.getNanoTime() - startNanos, decided.size() + queue.size());
     follower.applyLogFile(file);
     if (file.body().getAttemptId().equals(attemptId)) {
-      contention.recordWin(file.getSequence());
+      pacing.recordWin(file.getSequence());
       inboxReader.recordWin(file.body().getInboxOffer());
       probe.recordConfirmation(startNanos);
       decided.forEach(one -> inboxWriter.suspendCopy(one.pending(), one.answer()));
@@ -387,7 +278,7 @@ public final class CommitLoop {
                     one.answer().deliverAnswer(one.pending().response, file.body().getVersion()));
           });
     } else {
-      contention.recordLoss(file);
+      pacing.recordLoss(file);
       discardRound(file.getSequence(), decided);
     }
     startRound();
@@ -418,20 +309,5 @@ public final class CommitLoop {
     for (int index = commits.size() - 1; index >= 0; index--) {
       queue.addFirst(commits.get(index));
     }
-  }
-
-  private void redirectCommit(PendingCommit pending, TableState state) {
-    CommitResponse response =
-        CommitResponse.newBuilder().setRedirectAddress(state.position().writerAddress()).build();
-    deliverAnswer(pending, new Decision.Response(response), state);
-  }
-
-  private void dropCommit(PendingCommit pending, TableState state) {
-    deliverAnswer(pending, new Decision.Invalid(ServiceException.createCancellation()), state);
-  }
-
-  private void deliverAnswer(PendingCommit pending, Answer answer, TableState state) {
-    inboxWriter.suspendCopy(pending, answer);
-    scheduler.execute(() -> answer.deliverAnswer(pending.response, state.getVersion()));
   }
 }

@@ -41,7 +41,7 @@ final class InboxReader {
 
   private final ObjectStore store;
   private final LogFollower follower;
-  private final Contention contention;
+  private final Pacing pacing;
   private final Scheduler scheduler;
   private final Executor loop;
   private final Consumer<PendingCommit> startCommit;
@@ -59,13 +59,13 @@ final class InboxReader {
   InboxReader(
       ObjectStore store,
       LogFollower follower,
-      Contention contention,
+      Pacing pacing,
       Scheduler scheduler,
       Executor loop,
       Consumer<PendingCommit> startCommit) {
     this.store = store;
     this.follower = follower;
-    this.contention = contention;
+    this.pacing = pacing;
     this.scheduler = scheduler;
     this.loop = loop;
     this.startCommit = startCommit;
@@ -90,7 +90,7 @@ final class InboxReader {
   /** Returns the offer for the next log object, if other writers seem to be waiting. */
   Optional<InboxOffer> createOffer() {
     int slotCount = getSlotCount(OFFER_POLL_COUNT);
-    if (slotCount == 0 && contention.hasDirectCompetitors()) {
+    if (slotCount == 0 && pacing.hasDirectCompetitors()) {
       slotCount = 2 * SLOTS_PER_WRITER;
     }
     return slotCount == 0 || closed
@@ -98,7 +98,7 @@ final class InboxReader {
         : Optional.of(
             InboxOffer.newBuilder()
                 .setSlotCount(slotCount)
-                .setAttemptTimeMs(contention.getAttemptTime().toMillis())
+                .setAttemptTimeMs(pacing.getAttemptTime().toMillis())
                 .build());
   }
 
@@ -107,7 +107,7 @@ final class InboxReader {
     if (offer.getSlotCount() > getSlotCount(OFFER_POLL_COUNT)) {
       addSlotCount(offer.getSlotCount());
     }
-    int minSlotCount = contention.isServer() && advanceCheckInterval() ? 1 : 0;
+    int minSlotCount = pacing.isServer() && advanceCheckInterval() ? 1 : 0;
     if (!polling) {
       pollSlots(minSlotCount);
     }
@@ -120,7 +120,7 @@ final class InboxReader {
     }
     long elapsedNanos = scheduler.getNanoTime() - checkNanos;
     checkNanos += elapsedNanos;
-    return elapsedNanos < contention.getAttemptTime().toNanos() * 2 * OBJECTS_PER_CHECK;
+    return elapsedNanos < pacing.getAttemptTime().toNanos() * 2 * OBJECTS_PER_CHECK;
   }
 
   private void pollSlots(int minSlotCount) {
@@ -149,7 +149,7 @@ final class InboxReader {
     }
     addSlotCount(Math.min(InboxSlots.MAX_SLOT_COUNT, writerCount * SLOTS_PER_WRITER));
     scheduler.scheduleTask(
-        Comparators.min(contention.getAttemptTime(), MAX_POLL_DELAY),
+        Comparators.min(pacing.getAttemptTime(), MAX_POLL_DELAY),
         () -> loop.execute(() -> pollSlots(0)));
   }
 

@@ -2,7 +2,6 @@ package io.tablelog.core.engine;
 
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
-import io.tablelog.core.commit.CommitPreparer;
 import io.tablelog.core.commit.HistoryChecker;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.LeaseHolder;
@@ -92,7 +91,7 @@ public final class TableEngine implements TableBackend {
             probe,
             log,
             writer,
-            new CommitPreparer(follower, history),
+            history,
             scheduler,
             settings.serverAddress(),
             checkpointer::handleCreation);

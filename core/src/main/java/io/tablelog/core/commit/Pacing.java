@@ -1,19 +1,28 @@
 package io.tablelog.core.commit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.log.LogFile;
-import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.LogPosition;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 
 /**
- * Decides how one writer behaves toward other writers of the same log: when to probe first, to back
- * off, to redirect or to use the inbox. None of it affects correctness. Not thread-safe.
+ * Decides when a server or a direct writer attempts its next log object, and how large that is. All
+ * rules follow from the time of an attempt and the outcomes of the last ones, and none affects
+ * correctness. Confined to the loop's executor.
  */
-final class Contention {
+final class Pacing {
   private static final Duration BACKOFF_PER_LOSS = Duration.ofMillis(25);
 
   /** A few losses are normal among few writers, and a backoff would favor newer requests. */
@@ -21,15 +30,6 @@ final class Contention {
 
   private static final int MAXIMUM_COUNTED_LOSSES = 44;
   private static final Duration CONTENDED_PERIOD = Duration.ofSeconds(60);
-
-  /** A server whose last object is older than this is not assumed to be alive. */
-  private static final long ACTIVE_SERVER_PERIOD_MS = 2000;
-
-  /** The same for a server that the client reports as slow. */
-  private static final long SLOW_SERVER_PERIOD_MS = 400;
-
-  /** The same for a silent server. It is below the time that a client needs to notice a pause. */
-  private static final long SILENT_SERVER_PERIOD_MS = 150;
 
   private static final int ATTEMPT_TIME_SMOOTHING = 8;
 
@@ -42,6 +42,20 @@ final class Contention {
   private static final long MIN_INBOX_ATTEMPT_TIME_MS = 5;
   private static final long MAX_INBOX_ATTEMPT_TIME_MS = 300;
 
+  /** A burst brings this many requests to an idle loop before its first object exists. */
+  private static final int BURST_REQUEST_COUNT = 16;
+
+  private static final Duration BURST_DETECTION_WINDOW = Duration.ofMinutes(5);
+  private static final int BATCHING_STEPS_PER_ATTEMPT = 12;
+
+  private static final int MIN_LARGE_REQUEST_BYTE_COUNT = 16 << 10;
+
+  /** About 10 ms of one connection to S3. */
+  private static final long LARGE_BYTES_PER_OBJECT = 512 << 10;
+
+  /** The limit grows with the backlog, so a large request waits for at most this many objects. */
+  private static final int MAX_BACKLOG_OBJECT_COUNT = 8;
+
   private final String serverAddress;
   private final Scheduler scheduler;
 
@@ -51,11 +65,14 @@ final class Contention {
   private long contendedUntilNanos;
   private long attemptNanos;
   private long lossNanos;
+  private long expectsBurstUntilNanos;
+  private boolean isFirstAttempt;
 
-  Contention(String serverAddress, Scheduler scheduler) {
+  Pacing(String serverAddress, Scheduler scheduler) {
     this.serverAddress = serverAddress;
     this.scheduler = scheduler;
     this.contendedUntilNanos = scheduler.getNanoTime();
+    this.expectsBurstUntilNanos = contendedUntilNanos;
   }
 
   String getServerAddress() {
@@ -71,8 +88,13 @@ final class Contention {
     return Duration.ofNanos(attemptNanos);
   }
 
-  /** The cap keeps one stall or outage from distorting the average. */
-  void recordAttemptTime(long nanos) {
+  /** Records the end of an attempt, when the loop has {@code requestCount} unanswered requests. */
+  void recordAttempt(long nanos, int requestCount) {
+    if (isFirstAttempt && requestCount >= BURST_REQUEST_COUNT) {
+      expectsBurstUntilNanos = scheduler.getNanoTime() + BURST_DETECTION_WINDOW.toNanos();
+    }
+    isFirstAttempt = false;
+    // The cap keeps one stall or outage from distorting the average.
     attemptNanos =
         attemptNanos == 0
             ? nanos
@@ -94,6 +116,61 @@ final class Contention {
 
   void recordIdle() {
     consecutiveLossCount = 0;
+  }
+
+  boolean hasLostLastAttempt() {
+    return consecutiveLossCount > 0;
+  }
+
+  /**
+   * Delays an idle loop's first object while a burst arrives, if the table has recently had one.
+   * The burst's first request would otherwise take an object alone, and the others wait for two.
+   */
+  CompletableFuture<Void> awaitBurst(IntSupplier queueSize, Executor loop) {
+    isFirstAttempt = true;
+    if (expectsBurstUntilNanos - scheduler.getNanoTime() <= 0) {
+      return completedFuture(null);
+    }
+    long endNanos = scheduler.getNanoTime() + attemptNanos;
+    return Futures.repeatStep(
+        () -> {
+          int waitingCount = queueSize.getAsInt();
+          // A step costs each waiting request its length, and saves each arrival one attempt.
+          return scheduler
+              .completeAfter(getAttemptTime().dividedBy(BATCHING_STEPS_PER_ATTEMPT))
+              .thenApplyAsync(
+                  unused ->
+                      (queueSize.getAsInt() - waitingCount) * BATCHING_STEPS_PER_ATTEMPT
+                              >= waitingCount
+                          && scheduler.getNanoTime() - endNanos < 0,
+                  loop);
+        });
+  }
+
+  /**
+   * Removes and returns the large requests that would delay the small ones in {@code queue}. Every
+   * request of an object waits for that whole object's upload.
+   */
+  static List<PendingCommit> deferLargeRequests(Queue<PendingCommit> queue) {
+    List<PendingCommit> deferred = new ArrayList<>();
+    long largeByteCount = queue.stream().mapToLong(Pacing::countLargeBytes).sum();
+    if (largeByteCount > LARGE_BYTES_PER_OBJECT
+        && queue.stream().anyMatch(pending -> countLargeBytes(pending) == 0)) {
+      long remainingByteCount =
+          Math.max(LARGE_BYTES_PER_OBJECT, largeByteCount / MAX_BACKLOG_OBJECT_COUNT);
+      for (int count = queue.size(); count > 0; count--) {
+        PendingCommit pending = queue.remove();
+        int byteCount = countLargeBytes(pending);
+        (byteCount > 0 && remainingByteCount <= 0 ? deferred : queue).add(pending);
+        remainingByteCount -= byteCount;
+      }
+    }
+    return deferred;
+  }
+
+  private static int countLargeBytes(PendingCommit pending) {
+    int byteCount = pending.request.getRecord().getSerializedSize();
+    return byteCount < MIN_LARGE_REQUEST_BYTE_COUNT ? 0 : byteCount;
   }
 
   /**
@@ -161,24 +238,5 @@ final class Contention {
         ATTEMPTS_PER_INBOX_TIMEOUT
             * Longs.constrainToRange(
                 attemptTimeMs, MIN_INBOX_ATTEMPT_TIME_MS, MAX_INBOX_ATTEMPT_TIME_MS));
-  }
-
-  /** Returns whether {@code request} should go to the server that wrote the last object. */
-  boolean shouldRedirect(CommitRequest request, LogPosition position) {
-    String winner = position.writerAddress();
-    boolean isSilent = request.getSilentServersList().contains(winner);
-    if (!request.getAcceptsRedirect()
-        || winner.isEmpty()
-        || winner.equals(serverAddress)
-        || (!isSilent && request.getUnreachableServersList().contains(winner))) {
-      return false;
-    }
-    long activePeriodMs =
-        request.getSlowServersList().contains(winner)
-            ? SLOW_SERVER_PERIOD_MS
-            : ACTIVE_SERVER_PERIOD_MS;
-    long ageMs = Math.abs(scheduler.getWallTime().toEpochMilli() - position.timestampMs());
-    return consecutiveLossCount > 0
-        || ageMs < (isSilent ? SILENT_SERVER_PERIOD_MS : activePeriodMs);
   }
 }

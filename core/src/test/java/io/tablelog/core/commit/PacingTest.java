@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.service.RequestContext;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-final class LargeRequestBudgetTest {
+final class PacingTest {
   private static final PendingCommit SMALL = createRequest(300);
   private static final PendingCommit LARGE = createRequest(128 << 10);
 
@@ -33,15 +34,18 @@ final class LargeRequestBudgetTest {
 
   @Test
   void admitsAllLargeRequestsWhenNoSmallOneWaits() {
-    List<PendingCommit> queue = Collections.nCopies(20, LARGE);
+    Queue<PendingCommit> queue = new ArrayDeque<>(Collections.nCopies(20, LARGE));
 
-    assertThat(queue).allMatch(new LargeRequestBudget(queue)::tryCharge);
+    assertThat(Pacing.deferLargeRequests(queue)).isEmpty();
+    assertThat(queue).hasSize(20);
   }
 
   private static List<PendingCommit> admitRequests(int largeCount, PendingCommit large) {
-    List<PendingCommit> queue = new ArrayList<>(Collections.nCopies(largeCount, large));
+    Queue<PendingCommit> queue = new ArrayDeque<>(Collections.nCopies(largeCount, large));
     queue.add(SMALL);
-    return queue.stream().filter(new LargeRequestBudget(queue)::tryCharge).toList();
+    List<PendingCommit> deferred = Pacing.deferLargeRequests(queue);
+    assertThat(deferred).hasSize(largeCount + 1 - queue.size());
+    return List.copyOf(queue);
   }
 
   private static PendingCommit createRequest(int inlineByteCount) {
