@@ -80,8 +80,7 @@ public final class Database implements AutoCloseable {
         rootConnection.close();
       }
     }
-    properties.setProperty(
-        "temp_directory", createDirectory(directory, "spill-").toString());
+    properties.setProperty("temp_directory", createDirectory(directory, "spill-").toString());
     rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
     TextFunction.registerFunction(rootConnection);
     return configureConnection(rootConnection.duplicate());
