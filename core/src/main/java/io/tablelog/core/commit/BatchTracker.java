@@ -1,18 +1,14 @@
 package io.tablelog.core.commit;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.protobuf.ByteString;
 import io.tablelog.core.batch.BatchLookup;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.state.TableState;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,25 +16,44 @@ import org.jspecify.annotations.Nullable;
  * active writers the highest batch number within that checkpoint. Not thread-safe.
  */
 final class BatchTracker {
-  private static final int MAXIMUM_WRITER_COUNT = 100_000;
+  private static final int MAX_WRITER_COUNT = 100_000;
+
+  /** No batch number exceeds it, so no batch of such a writer is known to be new. */
+  private static final long UNKNOWN_MAXIMUM = Long.MAX_VALUE;
 
   /** A search of the runs of the checkpoint at {@code sequence}. */
   record StoredLookup(BatchKey key, long sequence, BatchLookup result) {}
 
-  private record Writer(long incarnation, String id) {
-    static Writer of(BatchKey key) {
-      return new Writer(key.getIncarnation(), key.getWriterId());
+  /**
+   * What is known about the batches of a request.
+   *
+   * @param needsLookup whether the checkpoint must be searched before {@code original} is valid
+   * @param original the commit that already has one of the batches, or null
+   */
+  record Status(boolean needsLookup, @Nullable BatchRecord original) {}
+
+  private record Writer(long incarnation, String id) {}
+
+  private static final class WriterBatches {
+    /** By batch number, in the order of their versions. */
+    private final Map<Long, BatchRecord> tail = new LinkedHashMap<>(2);
+
+    private long storedMaximum = UNKNOWN_MAXIMUM;
+
+    void moveToCheckpoint(long version) {
+      for (Iterator<BatchRecord> batches = tail.values().iterator(); batches.hasNext(); ) {
+        BatchRecord batch = batches.next();
+        if (batch.getVersion() > version) {
+          return;
+        }
+        batches.remove();
+        // An unknown maximum stays unknown: the runs may hold a higher batch than this one.
+        storedMaximum = Math.max(storedMaximum, batch.getKey().getBatchNumber());
+      }
     }
   }
 
-  /**
-   * By ascending version. The keys are encoded, because the first {@code hashCode} of a message
-   * builds the Protobuf descriptors, which would slow a new process's first commit.
-   */
-  private final Map<ByteString, BatchRecord> tailBatches = new LinkedHashMap<>();
-
-  private final Cache<Writer, Long> storedMaxima =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAXIMUM_WRITER_COUNT).build();
+  private final Map<Writer, WriterBatches> writers = new HashMap<>();
   private long baseSequence;
   private long coveredSequence;
 
@@ -47,70 +62,56 @@ final class BatchTracker {
     long nextBaseSequence = state.base().getSequence();
     if (nextBaseSequence < baseSequence || nextBaseSequence > coveredSequence) {
       // Batches that this tracker never saw may have raised any maximum.
-      tailBatches.clear();
-      storedMaxima.invalidateAll();
+      writers.clear();
       coveredSequence = nextBaseSequence;
     } else if (nextBaseSequence > baseSequence) {
-      moveToCheckpoint(state.base().manifest().getHeader().getVersion());
+      if (writers.size() > MAX_WRITER_COUNT) {
+        writers.values().removeIf(writer -> writer.tail.isEmpty());
+      }
+      long version = state.base().manifest().getHeader().getVersion();
+      writers.values().forEach(writer -> writer.moveToCheckpoint(version));
     }
     baseSequence = nextBaseSequence;
     if (coveredSequence < state.getSequence()) {
-      state
-          .tail()
-          .listBatchesAfter(coveredSequence)
-          .forEach(batch -> tailBatches.put(batch.getKey().toByteString(), batch));
+      for (BatchRecord batch : state.tail().listBatchesAfter(coveredSequence)) {
+        getWriter(batch.getKey()).tail.put(batch.getKey().getBatchNumber(), batch);
+      }
       coveredSequence = state.getSequence();
     }
   }
 
-  /** Returns the record of one of {@code keys}, if memory or {@code lookups} has one. */
-  Optional<BatchRecord> findCommitted(List<BatchKey> keys, List<StoredLookup> lookups) {
-    return keys.stream()
-        .map(key -> findCommitted(key, findLookup(key, lookups)))
-        .filter(Objects::nonNull)
-        .findFirst();
-  }
-
-  private @Nullable BatchRecord findCommitted(BatchKey key, @Nullable StoredLookup lookup) {
-    BatchRecord recent = tailBatches.get(key.toByteString());
-    return recent != null || lookup == null ? recent : lookup.result().record();
-  }
-
-  /** Returns whether {@link #findCommitted} knows of each of {@code keys} that is committed. */
-  boolean isExact(List<BatchKey> keys, List<StoredLookup> lookups) {
-    return keys.stream()
-        .allMatch(
-            key ->
-                isExact(key, findLookup(key, lookups))
-                    || tailBatches.containsKey(key.toByteString()));
-  }
-
-  private boolean isExact(BatchKey key, @Nullable StoredLookup lookup) {
-    if (lookup != null && lookup.sequence() >= baseSequence) {
-      storedMaxima.asMap().merge(Writer.of(key), lookup.result().maximumBatchNumber(), Math::max);
-      return true;
-    }
-    Long maximum = storedMaxima.getIfPresent(Writer.of(key));
-    return baseSequence == 0 || (maximum != null && key.getBatchNumber() > maximum);
-  }
-
-  private static @Nullable StoredLookup findLookup(BatchKey key, List<StoredLookup> lookups) {
-    return lookups.stream().filter(lookup -> lookup.key().equals(key)).findAny().orElse(null);
-  }
-
-  private void moveToCheckpoint(long version) {
-    for (Iterator<BatchRecord> batches = tailBatches.values().iterator(); batches.hasNext(); ) {
-      BatchRecord batch = batches.next();
-      if (batch.getVersion() > version) {
-        return;
+  /** Returns what memory and {@code lookups} say about {@code keys}. */
+  Status findStatus(List<BatchKey> keys, List<StoredLookup> lookups) {
+    BatchRecord original = null;
+    for (BatchKey key : keys) {
+      Status status = findStatus(key, lookups);
+      if (status.needsLookup()) {
+        return status;
       }
-      batches.remove();
-      // An unknown maximum stays unknown: the runs may hold a higher batch than this one.
-      long number = batch.getKey().getBatchNumber();
-      storedMaxima
-          .asMap()
-          .computeIfPresent(
-              Writer.of(batch.getKey()), (writer, maximum) -> Math.max(maximum, number));
+      original = original != null ? original : status.original();
     }
+    return new Status(/* needsLookup= */ false, original);
+  }
+
+  private Status findStatus(BatchKey key, List<StoredLookup> lookups) {
+    WriterBatches writer = writers.get(new Writer(key.getIncarnation(), key.getWriterId()));
+    BatchRecord recent = writer == null ? null : writer.tail.get(key.getBatchNumber());
+    if (recent != null
+        || baseSequence == 0
+        || (writer != null && key.getBatchNumber() > writer.storedMaximum)) {
+      return new Status(/* needsLookup= */ false, recent);
+    }
+    for (StoredLookup lookup : lookups) {
+      if (lookup.key().equals(key) && lookup.sequence() >= baseSequence) {
+        getWriter(key).storedMaximum = lookup.result().maximumBatchNumber();
+        return new Status(/* needsLookup= */ false, lookup.result().record());
+      }
+    }
+    return new Status(/* needsLookup= */ true, null);
+  }
+
+  private WriterBatches getWriter(BatchKey key) {
+    return writers.computeIfAbsent(
+        new Writer(key.getIncarnation(), key.getWriterId()), unused -> new WriterBatches());
   }
 }

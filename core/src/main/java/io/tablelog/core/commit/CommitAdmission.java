@@ -18,8 +18,6 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LogPosition;
 import io.tablelog.core.state.TableState;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -120,23 +118,24 @@ final class CommitAdmission {
       return;
     }
     batches.advanceTo(state);
-    List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
-    Optional<BatchRecord> original = batches.findCommitted(keys, pending.batchLookups);
-    boolean isExact = batches.isExact(keys, pending.batchLookups);
-    if (isExact && original.isPresent()) {
+    BatchTracker.Status status =
+        batches.findStatus(pending.listBatchKeys(state.getHeader()), pending.batchLookups);
+    BatchRecord original = status.original();
+    if (original != null) {
       deliverAnswer(
           pending,
-          Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original.get()),
+          Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original),
           state);
     } else if (!tryRedirectCommit(pending, state)) {
-      prepareOrEnqueue(pending, isExact, historyChecked);
+      prepareOrEnqueue(pending, status.needsLookup(), historyChecked);
     }
   }
 
-  private void prepareOrEnqueue(PendingCommit pending, boolean isExact, boolean historyChecked) {
+  private void prepareOrEnqueue(
+      PendingCommit pending, boolean needsLookup, boolean historyChecked) {
     LoadedCommit loaded = pending.loaded;
     boolean hasRefusal = pending.historyCheck != null && pending.historyCheck.refusal() != null;
-    if (!isExact) {
+    if (needsLookup) {
       prepareCommit(pending, () -> lookUpBatch(pending), historyChecked);
     } else if (loaded == null) {
       prepareCommit(pending, () -> loadFiles(pending), false);

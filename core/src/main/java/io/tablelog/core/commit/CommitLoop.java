@@ -187,7 +187,7 @@ public final class CommitLoop {
       LogObject object =
           round.buildObject(attemptId, pacing.getServerAddress(), inboxReader.createOffer());
       LogWriter.Attempt attempt = writer.createLogFile(object);
-      follower.prepareLogFile(attempt.proposed());
+      follower.prepareLogFile(attempt.proposed(), round.finishTransition());
       creation = attempt.winner();
     } catch (RuntimeException failure) {
       creation = CompletableFuture.failedFuture(failure);

@@ -6,9 +6,9 @@ import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.StateTransition;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,17 +65,17 @@ final class Reservations {
     }
   }
 
-  /** Takes the current reservations from {@code leases}, and keeps the timers of known ones. */
-  void updateReservations(Collection<Lease> leases) {
+  /** Takes the current reservations from {@code state}, and keeps the timers of known ones. */
+  void updateReservations(StateTransition state) {
     Map<Key, Timer> logged = new LinkedHashMap<>();
     List<Timer> current = new ArrayList<>();
-    for (Lease lease : leases) {
+    for (Lease lease : state.listReservingLeases()) {
       Reservation reservation = lease.getReservation();
       putTimer(logged, lease, reservation, reservation.getIsHold() ? Kind.HOLD : Kind.EXPLICIT);
       putTimer(logged, lease, lease.getRewriteReservation(), Kind.REWRITES);
-      if (inMemoryHold != null && inMemoryHold.key().leaseId() == lease.getId()) {
-        current.add(inMemoryHold);
-      }
+    }
+    if (inMemoryHold != null && state.findLease(inMemoryHold.key().leaseId()) != null) {
+      current.add(inMemoryHold);
     }
     current.addAll(logged.values());
     current.sort(Comparator.comparingLong(timer -> timer.key().sequence()));

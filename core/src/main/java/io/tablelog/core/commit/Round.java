@@ -3,7 +3,6 @@ package io.tablelog.core.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.BatchKey;
@@ -28,6 +27,7 @@ import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
@@ -39,7 +39,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +56,13 @@ final class Round {
 
   private static final long MAXIMUM_CLOCK_CORRECTION_MS = 60_000;
 
+  /** A BatchKey's first {@code hashCode} would slow a new process, by building descriptors. */
+  private record BatchName(long incarnation, String writerId, long batchNumber) {
+    BatchName(BatchKey key) {
+      this(key.getIncarnation(), key.getWriterId(), key.getBatchNumber());
+    }
+  }
+
   private final TableState state;
   private final BatchTracker batches;
   private final Reservations reservations;
@@ -64,8 +70,7 @@ final class Round {
   private final StateTransition transition;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
-  // Keyed by the encoded BatchKey, as in BatchTracker.
-  private final Map<ByteString, BatchRecord> acceptedBatches = new HashMap<>();
+  private final Map<BatchName, BatchRecord> acceptedBatches = new HashMap<>();
   private final Map<Long, InboxReceipt> receipts = new LinkedHashMap<>();
   private final List<PendingCommit> localCommits = new ArrayList<>();
   private int byteCount;
@@ -85,7 +90,7 @@ final class Round {
         aheadMs > 0 && aheadMs <= MAXIMUM_CLOCK_CORRECTION_MS ? wallTimeMs + aheadMs : wallTimeMs;
     transition = new StateTransition(state.control(), state.getSequence() + 1, timestampMs);
     batches.advanceTo(state);
-    reservations.updateReservations(transition.getLeases());
+    reservations.updateReservations(transition);
   }
 
   boolean isEmpty() {
@@ -99,6 +104,11 @@ final class Round {
   /** Returns the requests that added records, except those that came from the inbox. */
   List<PendingCommit> getLocalCommits() {
     return localCommits;
+  }
+
+  /** Returns the state after this round's object. */
+  ControlState finishTransition() {
+    return transition.finishTransition();
   }
 
   LogObject buildObject(String attemptId, String writerAddress, Optional<InboxOffer> offer) {
@@ -182,23 +192,17 @@ final class Round {
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
     List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
-    if (!batches.isExact(keys, pending.batchLookups)) {
+    BatchTracker.Status status = batches.findStatus(keys, pending.batchLookups);
+    if (status.needsLookup()) {
       return Postponed.NEEDS_PREPARATION;
     }
-    return batches
-        .findCommitted(keys, pending.batchLookups)
-        .or(() -> findAccepted(keys))
-        .map(
-            original ->
-                Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original))
-        .orElse(null);
-  }
-
-  private Optional<BatchRecord> findAccepted(List<BatchKey> keys) {
-    return keys.stream()
-        .map(key -> acceptedBatches.get(key.toByteString()))
-        .filter(Objects::nonNull)
-        .findFirst();
+    BatchRecord original = status.original();
+    for (BatchKey key : keys) {
+      original = original != null ? original : acceptedBatches.get(new BatchName(key));
+    }
+    return original == null
+        ? null
+        : Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original);
   }
 
   private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
@@ -314,7 +318,7 @@ final class Round {
       reservations.startHold(
           state.getSequence() + 1, leaseId, predicate, Duration.ofMillis(hold.getDurationMs()));
     }
-    reservations.updateReservations(transition.getLeases());
+    reservations.updateReservations(transition);
   }
 
   /** Answers with the last record, which is the data entry of a request that has several. */
@@ -346,7 +350,7 @@ final class Round {
         reservations.endHold(renewal.getLeaseId());
       }
       if (renewal.hasReservation() || renewal.hasRewriteReservation()) {
-        reservations.updateReservations(transition.getLeases());
+        reservations.updateReservations(transition);
       }
       return new Decision.AcceptedControlRecord(/* leaseId= */ 0);
     }
@@ -359,10 +363,10 @@ final class Round {
     addRecord(LogRecord.newBuilder().setEntry(entry).build());
     entries.add(entry);
     if (entry.getData().getTransactionLeaseId() != 0) {
-      reservations.updateReservations(transition.getLeases());
+      reservations.updateReservations(transition);
     }
     BatchRecord batch = TableVersion.createBatchRecord(entry, header);
-    acceptedBatches.put(batch.getKey().toByteString(), batch);
+    acceptedBatches.put(new BatchName(batch.getKey()), batch);
     return Decision.acceptCommit(entry.getVersion());
   }
 

@@ -12,6 +12,7 @@ import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.Checkpoint;
+import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import java.util.HashSet;
@@ -76,10 +77,10 @@ public final class LogFollower {
    * Computes the state after {@code file} while that is being created, so that {@link
    * #applyLogFile} takes no time between two creates. Nothing becomes visible.
    */
-  public void prepareLogFile(LogFile file) {
+  public void prepareLogFile(LogFile file, ControlState nextControl) {
     TableState current = getState();
     if (file.getSequence() == current.getSequence() + 1) {
-      prepared = new PreparedState(current, current.applyLogFile(file));
+      prepared = new PreparedState(current, current.applyLogFile(file, nextControl));
     }
   }
 

@@ -5,45 +5,36 @@ import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.TableFormats;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
 
 /** The header and the open leases: all state that needs no I/O. Immutable. */
 public final class ControlState {
   /** The state before the first log object. */
   public static final ControlState EMPTY =
-      new ControlState(TableHeader.getDefaultInstance(), new TreeMap<>(), StateDigest.ZERO);
+      new ControlState(TableHeader.getDefaultInstance(), LeaseMap.EMPTY);
 
   private final TableHeader header;
-  private final SortedMap<Long, Lease> leases;
-  private final StateDigest leaseDigest;
+  private final LeaseMap leases;
 
-  ControlState(TableHeader header, SortedMap<Long, Lease> leases, StateDigest leaseDigest) {
+  ControlState(TableHeader header, LeaseMap leases) {
     this.header = header;
     this.leases = leases;
-    this.leaseDigest = leaseDigest;
   }
 
   /** Returns the state that a checkpoint holds. */
   public static ControlState restoreState(TableHeader header, Collection<Lease> leases) {
-    SortedMap<Long, Lease> leasesById = new TreeMap<>();
-    leases.forEach(lease -> leasesById.put(lease.getId(), lease));
-    return new ControlState(
-        header,
-        leasesById,
-        leases.stream()
-            .map(StateDigest::hashMessage)
-            .reduce(StateDigest.ZERO, StateDigest::addDigest));
+    LeaseMap.Builder restored = new LeaseMap.Builder(LeaseMap.EMPTY);
+    leases.forEach(restored::putLease);
+    return new ControlState(header, restored.build());
   }
 
   public TableHeader getHeader() {
     return header;
   }
 
-  /** Returns the open leases by id. */
-  public SortedMap<Long, Lease> getLeases() {
-    return Collections.unmodifiableSortedMap(leases);
+  /** Returns the open leases by ascending id. */
+  public Map<Long, Lease> getLeases() {
+    return leases;
   }
 
   /**
@@ -59,10 +50,10 @@ public final class ControlState {
 
   /** Returns the digests of all state. The header covers the files and the batches. */
   public StateDigest computeDigest() {
-    return StateDigest.hashMessage(header).addDigest(leaseDigest);
+    return StateDigest.hashMessage(header).addDigest(leases.getDigest());
   }
 
-  StateDigest getLeaseDigest() {
-    return leaseDigest;
+  LeaseMap.Builder editLeases() {
+    return new LeaseMap.Builder(leases);
   }
 }

@@ -23,10 +23,7 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.TableFormats;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,17 +36,16 @@ public final class StateTransition {
   private final long sequence;
   private final long timestampMs;
   private final TableHeader.Builder header;
-  private final SortedMap<Long, Lease> leases;
+  private final LeaseMap.Builder leases;
   private final List<Lease> closedLeases = new ArrayList<>();
-  private StateDigest leaseDigest;
   private long keptLeaseId;
+  private @Nullable ControlState finished;
 
   public StateTransition(ControlState before, long sequence, long timestampMs) {
     this.sequence = sequence;
     this.timestampMs = timestampMs;
     this.header = before.getHeader().toBuilder();
-    this.leases = new TreeMap<>(before.getLeases());
-    this.leaseDigest = before.getLeaseDigest();
+    this.leases = before.editLeases();
   }
 
   /**
@@ -84,15 +80,22 @@ public final class StateTransition {
 
   /** Returns the lease if it is open. */
   public @Nullable Lease findLease(long leaseId) {
-    return leases.get(leaseId);
+    return leases.findLease(leaseId);
   }
 
+  /** Returns the open leases, in a time that grows with their number. */
   public Collection<Lease> getLeases() {
-    return Collections.unmodifiableCollection(leases.values());
+    return leases.build().values();
+  }
+
+  /** Returns the open leases that have a reservation of any kind, even an expired one. */
+  public List<Lease> listReservingLeases() {
+    return leases.listReservingLeases();
   }
 
   /** Applies a record that the commit loop has accepted. */
   public void applyRecord(LogRecord record) {
+    finished = null;
     switch (record.getKindCase()) {
       case ENTRY -> applyEntry(record.getEntry());
       case OPEN_LEASE -> putLease(createLease(record.getOpenLease()));
@@ -137,8 +140,12 @@ public final class StateTransition {
         .addAllClosedLeases(closedLeases);
   }
 
-  private ControlState finishTransition() {
-    return new ControlState(header.build(), leases, leaseDigest);
+  /** Returns the state after the records applied so far. */
+  public ControlState finishTransition() {
+    if (finished == null) {
+      finished = new ControlState(header.build(), leases.build());
+    }
+    return finished;
   }
 
   private void upgradeFormat(TableFormat format) {
@@ -160,7 +167,7 @@ public final class StateTransition {
       if (keptLeaseId != 0) {
         BatchScopes.extendScope(header, entry.getVersion() + 1);
       }
-      leases.keySet().stream().filter(id -> id != keptLeaseId).toList().forEach(this::closeLease);
+      leases.build().keySet().stream().filter(id -> id != keptLeaseId).forEach(this::closeLease);
       keptLeaseId = 0;
       addToGarbageChain();
     }
@@ -185,7 +192,7 @@ public final class StateTransition {
   private void consumeUpload(ConsumedUpload upload, String writerId) {
     Lease lease = requireLease(upload.getLeaseId());
     Lease.Builder renewed = renewLease(lease);
-    if (lease.hasHolder()) {
+    if (lease.hasHolder() && !lease.getHolder().getWriterId().equals(writerId)) {
       renewed.getHolderBuilder().setWriterId(writerId);
     }
     putLease(
@@ -243,8 +250,7 @@ public final class StateTransition {
 
   private void closeLease(long leaseId) {
     Lease lease = requireLease(leaseId);
-    leases.remove(leaseId);
-    leaseDigest = leaseDigest.subtractDigest(StateDigest.hashMessage(lease));
+    leases.removeLease(leaseId);
     closedLeases.add(
         lease.toBuilder()
             .clearDeclaredPredicate()
@@ -294,20 +300,14 @@ public final class StateTransition {
   }
 
   private Lease requireLease(long leaseId) {
-    Lease lease = leases.get(leaseId);
+    Lease lease = leases.findLease(leaseId);
     if (lease == null) {
       throw new IllegalArgumentException("leaseId=" + leaseId + " is not open");
     }
     return lease;
   }
 
-  private void putLease(Lease.Builder builder) {
-    Lease lease = builder.build();
-    Lease replaced = leases.put(lease.getId(), lease);
-    leaseDigest =
-        leaseDigest
-            .addDigest(StateDigest.hashMessage(lease))
-            .subtractDigest(
-                replaced == null ? StateDigest.ZERO : StateDigest.hashMessage(replaced));
+  private void putLease(Lease.Builder lease) {
+    leases.putLease(lease.build());
   }
 }

@@ -9,7 +9,7 @@ import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.part.PartStore;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 
 /**
  * Everything that the log says up to one object. Immutable.
@@ -50,7 +50,11 @@ public record TableState(
     if (file.getSequence() != getSequence() + 1) {
       throw new CorruptLogException(file.getSequence(), "cannot follow sequence=" + getSequence());
     }
-    ControlState nextControl = StateTransition.replayLogFile(control, position.checksum(), file);
+    return applyLogFile(file, StateTransition.replayLogFile(control, position.checksum(), file));
+  }
+
+  /** Like {@link #applyLogFile(LogFile)}, for the writer that has computed {@code nextControl}. */
+  public TableState applyLogFile(LogFile file, ControlState nextControl) {
     List<Entry> entries = file.getEntries();
     FileIndex nextFiles = files;
     for (Entry entry : entries) {
@@ -91,8 +95,8 @@ public record TableState(
     return control.getHeader();
   }
 
-  /** Returns the open leases by id. */
-  public SortedMap<Long, Lease> getLeases() {
+  /** Returns the open leases by ascending id. */
+  public Map<Long, Lease> getLeases() {
     return control.getLeases();
   }
 
