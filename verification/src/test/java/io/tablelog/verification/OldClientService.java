@@ -43,7 +43,9 @@ record OldClientService(Cluster cluster, TableService service) implements TableB
     return checkAnswer(
         service.submitCommit(request.toBuilder().setCapabilities(NONE).build()),
         isBlindAppend
-            || !(request.getRecord().hasEntry() || request.getRecord().hasUpgradeFormat()),
+            || !(request.getRecord().hasEntry()
+                || request.getRecord().hasUpgradeFormat()
+                || request.getRecord().hasPublishExport()),
         response ->
             request.getRecord().hasEntry() && !response.getAccepted().getDuplicate()
                 ? response.getAccepted().getVersion()

@@ -42,6 +42,7 @@ final class Operations {
     FIND_BATCH(1),
     ALTER(1),
     CHECKPOINT(1),
+    EXPORT(2),
     UPGRADE(1),
     DROP(1),
     REPLACE(1),
@@ -95,6 +96,10 @@ final class Operations {
       case CHANGE_FOREIGN_LEASE -> changeForeignLease();
       case ALTER -> alterTable();
       case CHECKPOINT -> table.client.getEngine().writeCheckpoint();
+      case EXPORT ->
+          cluster.model.format.isUpgraded()
+              ? new ExportJob(loop, table.client, tick).exportHead()
+              : completedFuture(null);
       case UPGRADE -> table.table.upgradeFormat().thenRun(this::checkNumbering);
       case REPLACE ->
           loop.drawChance(0.3)

@@ -3,9 +3,12 @@ package io.tablelog.verification;
 import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.OpenTypedLease;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.Retention;
 import io.tablelog.verification.ReferenceModel.Version;
@@ -39,6 +42,8 @@ final class ProtectionModel {
   /** For each checkpoint object, the log object that superseded its last checkpoint. */
   private final Map<String, Long> supersedingSequences = new HashMap<>();
 
+  private final Map<String, ExportModel> exportsByDirectory;
+
   private List<String> checkpointKeys = List.of();
   private Retention retention = Retention.getDefaultInstance();
   private final Set<Long> openedLeaseIds = new HashSet<>();
@@ -48,10 +53,16 @@ final class ProtectionModel {
     this.loop = loop;
     this.stored = stored;
     this.versions = versions;
+    exportsByDirectory =
+        Map.of("v2", new ExportModel(loop, stored), "v3", new ExportModel(loop, stored));
   }
 
   long getOldestRetainedVersion() {
     return Math.max(1, retention.getVersion());
+  }
+
+  int countExports() {
+    return exportsByDirectory.values().stream().mapToInt(ExportModel::getGeneration).sum();
   }
 
   int countOpenLeases() {
@@ -67,13 +78,11 @@ final class ProtectionModel {
     switch (record.getKindCase()) {
       case ENTRY -> applyEntry(record.getEntry());
       case OPEN_LEASE -> openLease(record.getOpenLease(), openedLeaseIds.size() + 1L);
-      case OPEN_TYPED_LEASE ->
-          openLease(
-              record.getOpenTypedLease().getLease(),
-              computeScatteredId(openedLeaseIds.size() + 1L));
+      case OPEN_TYPED_LEASE -> openTypedLease(record.getOpenTypedLease());
       case RENEW_LEASE -> renewLease(record.getRenewLease().getLeaseId());
       case CLOSE_LEASE -> closeLease(record.getCloseLease());
       case PUBLISH_CHECKPOINT -> publishCheckpoint(sequence, record.getPublishCheckpoint());
+      case PUBLISH_EXPORT -> publishExport(record.getPublishExport());
       case KEEP_LEASE -> keptLeaseId = record.getKeepLease().getLeaseId();
       case RETAIN -> applyRetention(record.getRetain());
       default -> {}
@@ -95,6 +104,12 @@ final class ProtectionModel {
 
   /** Returns what protects {@code key} from deletion, or the empty string for garbage. */
   String findProtector(String key) {
+    if (key.startsWith("export/")) {
+      ExportModel exports = exportsByDirectory.get(key.split("/")[1]);
+      return exports.protectsKey(key, openLeases.keySet(), retention.getVersion())
+          ? "an export"
+          : "";
+    }
     if (!key.startsWith("data/") && !key.startsWith("metadata/")) {
       return "the protocol";
     }
@@ -133,7 +148,26 @@ final class ProtectionModel {
     if (entry.hasDrop()) {
       openLeases.keySet().retainAll(Set.of(keptLeaseId));
       keptLeaseId = 0;
+      exportsByDirectory.values().forEach(ExportModel::applyDrop);
     }
+  }
+
+  private void openTypedLease(OpenTypedLease open) {
+    long leaseId = computeScatteredId(openedLeaseIds.size() + 1L);
+    openLease(open.getLease(), leaseId);
+    if (open.getHolder().getKind() == LeaseHolder.Kind.EXPORT) {
+      exportsByDirectory.values().forEach(exports -> exports.openLease(leaseId));
+    }
+  }
+
+  private void publishExport(ExportReference export) {
+    loop.checkInvariant(
+        !export.hasRoot()
+            || versions.get((int) export.getVersion()).incarnation()
+                == versions.get(versions.size() - 1).incarnation(),
+        "an export of a dropped table was published",
+        export.getVersion());
+    exportsByDirectory.get("v" + export.getIcebergFormat()).publishExport(export);
   }
 
   private void openLease(OpenLease open, long leaseId) {

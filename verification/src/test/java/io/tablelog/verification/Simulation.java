@@ -85,6 +85,7 @@ final class Simulation {
     if (settings.oldClientRatio() > 0) {
       statistics.add(cluster.model.format.isUpgraded() ? "upgraded tables" : "version 1 tables");
     }
+    statistics.add("exports", cluster.model.protection.countExports());
     statistics.add("inbox receipts", cluster.model.countReceipts());
     statistics.add("versions", (int) cluster.model.getHead().number());
     return this;

@@ -24,6 +24,7 @@ class SimulationTest {
         .contains(
             "deleted objects",
             "expired leases",
+            "exports",
             "inbox receipts",
             "upgraded tables",
             "version 1 tables",

@@ -8,6 +8,8 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.ExportReference;
+import io.tablelog.core.format.ExportRoot;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.index.FileIndex;
@@ -15,6 +17,7 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.state.Exports;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import java.io.UncheckedIOException;
@@ -81,6 +84,10 @@ final class StoredTable {
     } catch (InvalidProtocolBufferException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  ExportRoot readExport(ExportReference export) {
+    return decodingLoop.awaitResult(Exports.findRoot(export, parts)).orElseThrow();
   }
 
   private byte[] readBytes(String key) {

@@ -159,6 +159,7 @@ public final class Cleaner {
         .thenAccept(last::set)
         .thenCompose(unused -> Futures.repeatStep(() -> repeatVersionSweep(leaseWork, last)))
         .runAfterBoth(leaseSweep, () -> {})
+        .thenCompose(unused -> new ExportSweep(context, snapshot).sweepExports())
         .thenCompose(unused -> finishSweep(requireNonNull(last.get())));
   }
 

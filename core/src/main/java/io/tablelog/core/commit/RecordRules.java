@@ -9,6 +9,7 @@ import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.ConsumedUpload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.PublishCheckpoint;
@@ -21,6 +22,7 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.Refusal.Reason;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
@@ -64,6 +66,7 @@ final class RecordRules {
       case CLOSE_LEASE -> checkClose(record.getCloseLease(), state);
       case PUBLISH_CHECKPOINT ->
           checkPublication(record.getPublishCheckpoint(), state, headSequence);
+      case PUBLISH_EXPORT -> checkExport(record.getPublishExport(), state.getHeader());
       case RETAIN -> checkRetention(record.getRetain(), state);
       case RECORD_CLEANUP ->
           checkProgress(record.getRecordCleanup(), state.getHeader(), headSequence);
@@ -275,6 +278,26 @@ final class RecordRules {
         sequence);
     return checkUpload(
         RequestValidator.parseMetadataKey(publication.getCheckpoint().getManifest()), state);
+  }
+
+  private static @Nullable Refusal checkExport(
+      ExportReference export, TableHeaderOrBuilder header) {
+    ExportReference current = Exports.getExport(header.getExportsList(), export.getIcebergFormat());
+    if (export.getGeneration() != current.getGeneration() + 1) {
+      return Refusals.createRefusal(
+          Reason.SUPERSEDED, "The current export has generation=%d", current.getGeneration());
+    }
+    long version = export.getVersion();
+    requireCondition(
+        version >= current.getVersion() && version <= header.getVersion(),
+        "An export needs a version from %d to %d, not %d",
+        current.getVersion(),
+        header.getVersion(),
+        version);
+    boolean isReadable =
+        header.hasDefinition()
+            && version >= Math.max(header.getIncarnation(), header.getRetention().getVersion());
+    return isReadable || !export.hasRoot() ? null : refuseExpiredVersion(version);
   }
 
   private static @Nullable Refusal checkRetention(Retention retention, StateTransition state) {

@@ -8,6 +8,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
@@ -19,6 +20,8 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
+import io.tablelog.core.state.ExportKeys;
+import io.tablelog.core.state.Exports;
 import java.time.Duration;
 
 /** The checks of a commit request that need neither the table state nor I/O. */
@@ -49,6 +52,7 @@ final class RequestValidator {
       case RENEW_LEASE -> validateRenewal(record.getRenewLease());
       case PUBLISH_CHECKPOINT ->
           parseMetadataKey(record.getPublishCheckpoint().getCheckpoint().getManifest());
+      case PUBLISH_EXPORT -> validateExport(record.getPublishExport());
       case UPGRADE_FORMAT -> validateFormat(record.getUpgradeFormat());
       case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
           requireCondition(false, "The request has no record of a known kind");
@@ -85,6 +89,20 @@ final class RequestValidator {
   static IllegalArgumentException createKeyException(String key, String prefix) {
     return new IllegalArgumentException(
         "path=%s is not of the form %s<lease>/<upload>/<name>".formatted(key, prefix));
+  }
+
+  private static void validateExport(ExportReference export) {
+    int format = export.getIcebergFormat();
+    requireCondition(
+        Exports.ICEBERG_FORMATS.contains(format), "icebergFormat=%d is not supported", format);
+    String key = export.getRoot().getKey();
+    String prefix = ExportKeys.getGenerationPrefix(format, export.getGeneration());
+    requireCondition(
+        !export.hasRoot()
+            || (key.startsWith(prefix) && ExportKeys.parseGeneration(key).isPresent()),
+        "The export's root key=%s is not of the form %s<name>",
+        key,
+        prefix);
   }
 
   private static void validateDefinitionChange(CommitRequest request) {

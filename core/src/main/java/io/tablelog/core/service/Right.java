@@ -28,6 +28,7 @@ public enum Right {
     return switch (record.getKindCase()) {
       case OPEN_LEASE, RENEW_LEASE -> WRITE;
       case CLOSE_LEASE -> record.getCloseLease().hasExpiredRenewalCount() ? ADMIN : WRITE;
+      case PUBLISH_EXPORT -> record.getPublishExport().hasRoot() ? WRITE : ADMIN;
       case ENTRY -> {
         DataChange.Kind kind = record.getEntry().getData().getKind();
         yield record.getEntry().hasData()

@@ -12,6 +12,7 @@ import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.OpenTypedLease;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
@@ -99,10 +100,7 @@ public final class StateTransition {
     switch (record.getKindCase()) {
       case ENTRY -> applyEntry(record.getEntry());
       case OPEN_LEASE -> putLease(createLease(record.getOpenLease()));
-      case OPEN_TYPED_LEASE ->
-          putLease(
-              createLease(record.getOpenTypedLease().getLease())
-                  .setHolder(record.getOpenTypedLease().getHolder()));
+      case OPEN_TYPED_LEASE -> openTypedLease(record.getOpenTypedLease());
       case RENEW_LEASE -> renewLease(record.getRenewLease());
       case MARK_LEASE ->
           putLease(
@@ -110,6 +108,7 @@ public final class StateTransition {
                   .setMarkedSequence(sequence));
       case CLOSE_LEASE -> closeLease(record.getCloseLease().getLeaseId());
       case PUBLISH_CHECKPOINT -> publishCheckpoint(record.getPublishCheckpoint());
+      case PUBLISH_EXPORT -> Exports.publishExport(header, record.getPublishExport(), timestampMs);
       case KEEP_LEASE -> keptLeaseId = requireLease(record.getKeepLease().getLeaseId()).getId();
       case RETAIN -> header.setRetention(record.getRetain());
       case RECORD_CLEANUP -> recordCleanup(record.getRecordCleanup());
@@ -169,6 +168,7 @@ public final class StateTransition {
       }
       leases.build().keySet().stream().filter(id -> id != keptLeaseId).forEach(this::closeLease);
       keptLeaseId = 0;
+      Exports.withdrawExports(header, timestampMs);
       addToGarbageChain();
     }
   }
@@ -203,6 +203,12 @@ public final class StateTransition {
             .setFirstCommitSequence(
                 lease.getFirstCommitSequence() == 0 ? sequence : lease.getFirstCommitSequence())
             .setLastCommitSequence(sequence));
+  }
+
+  private void openTypedLease(OpenTypedLease open) {
+    Lease.Builder lease = createLease(open.getLease()).setHolder(open.getHolder());
+    Exports.pinExports(header, lease);
+    putLease(lease);
   }
 
   private Lease.Builder createLease(OpenLease open) {

@@ -1,0 +1,163 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.format.ExportReference;
+import io.tablelog.core.format.ExportRoot;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.ExportKeys;
+import io.tablelog.core.state.Exports;
+import io.tablelog.core.state.LeaseIds;
+import io.tablelog.storage.ObjectInfo;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Deletes the objects of superseded Iceberg exports. An export uses only objects of its own
+ * generation and those that its predecessor uses. So an object that one export does not use is used
+ * by no later one, unless it is of a later generation.
+ */
+record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
+  /** A running server updates an export within minutes of a commit. */
+  private static final Duration ABANDONMENT_AGE = Duration.ofDays(1);
+
+  CompletableFuture<Void> sweepExports() {
+    TableHeader header = snapshot.state().getHeader();
+    if (header.getExportLeaseTimestampMs() == 0 && header.getExportsCount() == 0) {
+      return completedFuture(null);
+    }
+    return CleanupContext.runInOrder(Exports.ICEBERG_FORMATS, this::sweepFormat)
+        .thenCompose(
+            unused -> context.options().fullSweep() ? sweepDeleteFiles() : completedFuture(null));
+  }
+
+  private CompletableFuture<Void> sweepFormat(int icebergFormat) {
+    List<ExportReference> currentExports = snapshot.state().getHeader().getExportsList();
+    List<ExportReference> oldestExports =
+        snapshot.state().getLeases().values().stream()
+            .filter(lease -> lease.getHolder().getKind() == LeaseHolder.Kind.EXPORT)
+            .min(LeaseIds.OPENING_ORDER)
+            .map(Lease::getPinnedExportsList)
+            .orElse(currentExports);
+    return listObjects(ExportKeys.getFormatPrefix(icebergFormat))
+        .thenCompose(
+            objects ->
+                CompletableFuture.allOf(
+                    deleteUnusedObjects(objects, Exports.getExport(oldestExports, icebergFormat)),
+                    withdrawIfAbandoned(
+                        objects, Exports.getExport(currentExports, icebergFormat))));
+  }
+
+  /** Deletes nothing if the root of {@code oldest} is unreadable. */
+  private CompletableFuture<Void> deleteUnusedObjects(
+      List<ObjectInfo> objects, ExportReference oldest) {
+    if (!oldest.hasRoot()) {
+      return deleteObjects(objects, oldest.getGeneration(), Set.of());
+    }
+    return Exports.findRoot(oldest, context.engine().getParts())
+        .thenCompose(
+            root ->
+                root.isEmpty()
+                    ? completedFuture(null)
+                    : deleteObjects(objects, oldest.getGeneration(), listKeys(oldest, root.get())));
+  }
+
+  private Set<String> listKeys(ExportReference export, ExportRoot root) {
+    Set<String> keys = new HashSet<>();
+    keys.add(export.getRoot().getKey());
+    keys.add(root.getSnapshots(root.getSnapshotsCount() - 1).getManifestListKey());
+    ExportKeys.listManifests(root.getSegmentsList())
+        .forEach(manifest -> keys.add(manifest.getKey()));
+    root.getHistoryKeysMap().entrySet().stream()
+        .filter(lastUse -> lastUse.getValue() >= snapshot.retention().getVersion())
+        .forEach(lastUse -> keys.add(lastUse.getKey()));
+    return keys;
+  }
+
+  private CompletableFuture<Void> deleteObjects(
+      List<ObjectInfo> objects, long throughGeneration, Set<String> usedKeys) {
+    return context
+        .deleter()
+        .deleteOrphans(
+            objects.stream()
+                .filter(object -> getGeneration(object) <= throughGeneration)
+                .filter(object -> !usedKeys.contains(object.key()))
+                .toList());
+  }
+
+  /**
+   * Manifests hold column bounds, which must not outlast their files. A withdrawal makes garbage of
+   * an export of an expired version, and of the objects of a publication that never finished.
+   */
+  private CompletableFuture<?> withdrawIfAbandoned(
+      List<ObjectInfo> objects, ExportReference current) {
+    Instant cutoff = context.scheduler().getWallTime().minus(ABANDONMENT_AGE);
+    boolean isAbandoned =
+        current.hasRoot()
+            ? current.getVersion() < snapshot.retention().getVersion()
+                && current.getTimestampMs() < cutoff.toEpochMilli()
+            : objects.stream()
+                .filter(object -> getGeneration(object) == current.getGeneration() + 1)
+                .anyMatch(object -> object.lastModified().isBefore(cutoff));
+    return isAbandoned
+        ? context.commitRecord(
+            LogRecord.newBuilder().setPublishExport(Exports.createWithdrawal(current)))
+        : completedFuture(null);
+  }
+
+  /** A delete file is garbage once its Puffin object is gone, because no path is added again. */
+  private CompletableFuture<Void> sweepDeleteFiles() {
+    return context
+        .engine()
+        .getStore()
+        .listDirectories(ExportKeys.DELETES_PREFIX)
+        .thenCompose(
+            directories ->
+                Futures.mapConcurrently(
+                    directories, CleanupContext.CONCURRENCY, this::sweepDirectory))
+        .thenAccept(unused -> {});
+  }
+
+  private CompletableFuture<Void> sweepDirectory(String directory) {
+    return context
+        .engine()
+        .getStore()
+        .headObject(ExportKeys.getPuffinKey(directory))
+        .thenCompose(
+            puffin ->
+                puffin.isPresent()
+                    ? completedFuture(List.<ObjectInfo>of())
+                    : listObjects(ExportKeys.DELETES_PREFIX + directory + "/"))
+        .thenApply(
+            objects ->
+                objects.stream().collect(Collectors.toMap(ObjectInfo::key, ObjectInfo::byteCount)))
+        .thenCompose(sizes -> context.deleter().deleteObjects(ObjectDeleter.Kind.ORPHAN, sizes));
+  }
+
+  /** An object that Tablelog did not name is of no generation that has ended. */
+  private static long getGeneration(ObjectInfo object) {
+    return ExportKeys.parseGeneration(object.key()).orElse(Long.MAX_VALUE);
+  }
+
+  private CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    return context
+        .visitListing(
+            prefix,
+            page -> {
+              objects.addAll(page);
+              return completedFuture(null);
+            })
+        .thenApply(unused -> objects);
+  }
+}

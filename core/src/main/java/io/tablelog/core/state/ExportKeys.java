@@ -1,0 +1,59 @@
+package io.tablelog.core.state;
+
+import com.google.common.base.Splitter;
+import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.ExportManifest;
+import io.tablelog.core.format.ExportSegment;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The keys of the objects of shared Iceberg exports. */
+public final class ExportKeys {
+  /** Has one directory of delete files for each Puffin object with a converted vector. */
+  public static final String DELETES_PREFIX = "export/deletes/";
+
+  private static final Pattern KEY = Pattern.compile("export/v[0-9]/([0-9]{1,18})/[0-9a-z.]{1,64}");
+
+  private ExportKeys() {}
+
+  /** Returns the prefix of all generations in {@code icebergFormat}. */
+  public static String getFormatPrefix(int icebergFormat) {
+    return "export/v" + icebergFormat + "/";
+  }
+
+  /** Returns the prefix of the objects that are written in order to publish {@code generation}. */
+  public static String getGenerationPrefix(int icebergFormat, long generation) {
+    return getFormatPrefix(icebergFormat) + generation + "/";
+  }
+
+  /** Returns the generation in {@code key}, or empty if the key has another form. */
+  public static OptionalLong parseGeneration(String key) {
+    Matcher matcher = KEY.matcher(key);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
+  }
+
+  /** Returns the prefix of the delete files of {@code vector}. */
+  public static String getDeleteFilePrefix(DeletionVector vector) {
+    String directory = vector.path().substring(Upload.DATA_PREFIX.length()).replace('/', '-');
+    return DELETES_PREFIX + directory + "/" + vector.offset() + "-";
+  }
+
+  /** Returns the key of the Puffin object for a {@code directory} under {@link #DELETES_PREFIX}. */
+  public static String getPuffinKey(String directory) {
+    return Upload.DATA_PREFIX + String.join("/", Splitter.on('-').limit(3).split(directory));
+  }
+
+  /** Returns the manifests of {@code segments}. */
+  public static List<ExportManifest> listManifests(List<ExportSegment> segments) {
+    return segments.stream()
+        .flatMap(segment -> Stream.of(segment.getData(), segment.getDeletes()))
+        .filter(manifest -> manifest.getFileCount() > 0)
+        .toList();
+  }
+}
