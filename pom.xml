@@ -31,6 +31,7 @@
     <module>jobs</module>
     <module>rows/planner</module>
     <module>data</module>
+    <module>maintenance</module>
     <module>server</module>
     <module>spark</module>
     <module>flink</module>
@@ -228,6 +229,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-jobs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-maintenance</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

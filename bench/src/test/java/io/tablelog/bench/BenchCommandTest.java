@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tablelog.cli.Main;
-import io.tablelog.cli.cluster.Processes;
 import io.tablelog.cli.framework.Json;
+import io.tablelog.cli.framework.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -30,6 +30,7 @@ import io.tablelog.cli.table.FilesCommand;
 import io.tablelog.cli.table.HistoryCommand;
 import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
+import io.tablelog.cli.table.MaintainCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
 import io.tablelog.cli.table.UpgradeCommand;
@@ -100,6 +101,7 @@ public final class Main implements Invocation {
           AlterCommand.class,
           RestoreCommand.class,
           DropCommand.class,
+          MaintainCommand.class,
           CompactCommand.class,
           CheckpointCommand.class,
           UpgradeCommand.class,

@@ -2,7 +2,7 @@ package io.tablelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tablelog.cli.cluster.Processes;
+import io.tablelog.cli.framework.Processes;
 import io.tablelog.testing.Examples;
 import java.nio.file.Path;
 import java.util.List;

@@ -25,6 +25,7 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -243,9 +244,13 @@ public final class AsyncCatalog {
         "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
   }
 
-  CompletableFuture<HeldLease> openTransactionLease(LeaseTarget target) {
+  Duration getLeaseTimeout() {
+    return settings.leaseTimeout();
+  }
+
+  CompletableFuture<HeldLease> openTransactionLease(LeaseTarget target, Duration timeout) {
     return Failures.callTranslated(
-        () -> leases.openLease(target, HeldLease.Kind.TRANSACTION, settings.leaseTimeout()));
+        () -> leases.openLease(target, HeldLease.Kind.TRANSACTION, timeout));
   }
 
   private TableCreator createCreator(String name) {

@@ -133,7 +133,12 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<AsyncTransaction> beginTransaction() {
+    return beginTransaction(catalog.getLeaseTimeout());
+  }
+
+  public CompletableFuture<AsyncTransaction> beginTransaction(Duration leaseTimeout) {
     return openTransaction(
+        leaseTimeout,
         lease -> session.readSnapshot(TableSession.selectAtLeast(lease.getPinnedVersion())));
   }
 
@@ -141,7 +146,7 @@ public final class AsyncTable {
     return Futures.callOperation(
         () -> {
           snapshot.checkOrigin(session, session.getIncarnation());
-          return openTransaction(lease -> completedFuture(snapshot));
+          return openTransaction(catalog.getLeaseTimeout(), lease -> completedFuture(snapshot));
         });
   }
 
@@ -255,6 +260,10 @@ public final class AsyncTable {
     return BatchId.generateBatchId(session.getScheduler().createUniqueId(), 0);
   }
 
+  Instant getWallTime() {
+    return session.getScheduler().getWallTime();
+  }
+
   CompletableFuture<Committed> dropTable() {
     CommitRequest.Builder request = CommitRequest.newBuilder();
     request.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
@@ -299,9 +308,9 @@ public final class AsyncTable {
   }
 
   private CompletableFuture<AsyncTransaction> openTransaction(
-      Function<HeldLease, CompletableFuture<Snapshot>> readSnapshot) {
+      Duration leaseTimeout, Function<HeldLease, CompletableFuture<Snapshot>> readSnapshot) {
     return catalog
-        .openTransactionLease(session.getLeaseTarget())
+        .openTransactionLease(session.getLeaseTarget(), leaseTimeout)
         .thenCompose(
             lease ->
                 readSnapshot

@@ -10,6 +10,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,11 @@ public final class Table {
   /** Returns the newest definition that this handle has seen, without I/O. */
   public TableDefinition getDefinition() {
     return table.getDefinition();
+  }
+
+  /** Returns the wall clock of this handle's scheduler. */
+  public InstantSource getClock() {
+    return table::getWallTime;
   }
 
   /** Returns the store whose keys are relative to the table's root. */
@@ -140,6 +146,11 @@ public final class Table {
   /** Begins a transaction that reads the head. */
   public Transaction beginTransaction() {
     return new Transaction(Blocking.awaitResult(table.beginTransaction()));
+  }
+
+  /** Begins a transaction that reads the head, with another lease timeout than the catalog's. */
+  public Transaction beginTransaction(Duration leaseTimeout) {
+    return new Transaction(Blocking.awaitResult(table.beginTransaction(leaseTimeout)));
   }
 
   /**

@@ -59,7 +59,7 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
               }
               TableSession session = createSession(TableSession.NO_INCARNATION, definition);
               return catalog
-                  .openTransactionLease(session.getLeaseTarget())
+                  .openTransactionLease(session.getLeaseTarget(), catalog.getLeaseTimeout())
                   .thenApply(lease -> new TableCreation(catalog, session, lease, head));
             });
   }

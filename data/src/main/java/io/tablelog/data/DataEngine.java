@@ -150,7 +150,6 @@ public final class DataEngine implements AutoCloseable {
   public Compactor createCompactor(Table table, CompactionOptions options) {
     LocalGroupCopier copier =
         new LocalGroupCopier(
-            table.getObjectStore(),
             database.getFileStores(),
             database.getWriterOptions(),
             database.getThreadCount(),

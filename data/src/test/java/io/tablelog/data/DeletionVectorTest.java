@@ -92,7 +92,7 @@ class DeletionVectorTest extends WarehouseTest {
 
   @Test
   void copiesInputsWhoseVectorsGrewAfterPlanning() {
-    runInPhase("Compacting groups", () -> deleteIds(4, 5));
+    runInPhase("Compacting partitions", () -> deleteIds(4, 5));
 
     engine.createCompactor(table, CompactionOptions.DEFAULT).runPass();
 
@@ -116,17 +116,6 @@ class DeletionVectorTest extends WarehouseTest {
                 .deferredPartitionCount())
         .isEqualTo(1);
     assertThat(queryRows("SELECT count(*), min(id) FROM t")).containsExactly(List.of(38L, 0));
-  }
-
-  @Test
-  void abandonsACopyThatLostToAnotherCompaction() {
-    Set<List<Object>> expectedRows = readLineage();
-    runAfterCopy(() -> engine.createCompactor(table, CompactionOptions.DEFAULT).runPass());
-
-    assertThat(engine.createCompactor(table, CompactionOptions.DEFAULT).runPass().commitCount())
-        .isZero();
-    assertThat(listFiles(table)).hasSize(1);
-    assertThat(readLineage()).isEqualTo(expectedRows);
   }
 
   private void runAfterCopy(Runnable action) {

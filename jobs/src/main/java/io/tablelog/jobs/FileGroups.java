@@ -1,5 +1,6 @@
 package io.tablelog.jobs;
 
+import com.google.common.collect.Multimaps;
 import io.tablelog.client.FileTotals;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -10,30 +11,15 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /** Divides files into units of work. */
 public final class FileGroups {
   private FileGroups() {}
-
-  /** Groups {@code files} by partition, in partition order. */
-  public static Map<Partition, List<DataFile>> groupByPartition(Collection<DataFile> files) {
-    return files.stream()
-        .collect(Collectors.groupingBy(DataFile::getPartition, TreeMap::new, Collectors.toList()));
-  }
-
-  /** Packs the files of each partition into groups of at most {@code maxByteCount}, or one file. */
-  public static List<List<DataFile>> packFiles(Collection<DataFile> files, long maxByteCount) {
-    return groupByPartition(files).values().stream()
-        .flatMap(group -> splitByWeight(group, DataFile::getByteCount, maxByteCount).stream())
-        .toList();
-  }
 
   /** Splits {@code items} into consecutive runs of at most {@code maxWeight}, or of one item. */
   public static <T> List<List<T>> splitByWeight(
@@ -64,22 +50,42 @@ public final class FileGroups {
     return new FileTotals(files.size(), sumRowCounts(files), sumByteCounts(files));
   }
 
-  /**
-   * Returns a predicate that matches {@code partitions}, and others with the same column values.
-   */
-  public static Predicate coverPartitions(
+  /** Returns a predicate that matches exactly {@code partitions}. */
+  public static Predicate matchPartitions(
       TableDefinition definition, Collection<Partition> partitions) {
-    List<Predicate> conditions = new ArrayList<>();
-    List<Field> fields = definition.getPartitionFields();
-    for (int index = 0; index < fields.size(); index++) {
-      String name = fields.get(index).name();
-      Set<Value> values = new HashSet<>();
-      for (Partition partition : partitions) {
-        values.add(partition.getValue(index));
-      }
-      Predicate nulls = values.remove(null) ? Predicates.isNull(name) : Predicates.alwaysFalse();
-      conditions.add(Predicates.or(nulls, Predicates.in(name, values)));
+    return partitions.isEmpty()
+        ? Predicates.alwaysFalse()
+        : matchValues(definition.getPartitionFields(), partitions);
+  }
+
+  private static Predicate matchValues(List<Field> fields, Collection<Partition> partitions) {
+    if (fields.isEmpty()) {
+      return Predicates.alwaysTrue();
     }
-    return partitions.isEmpty() ? Predicates.alwaysFalse() : Predicates.and(conditions);
+    Field field = fields.get(0);
+    Map<Optional<Value>, Collection<Partition>> partitionsByValue =
+        Multimaps.index(
+                partitions,
+                partition -> Optional.ofNullable(partition.getValue(partition.indexOf(field.id()))))
+            .asMap();
+    if (fields.size() == 1) {
+      return matchAnyValue(field, partitionsByValue.keySet());
+    }
+    return Predicates.or(
+        partitionsByValue.entrySet().stream()
+            .map(
+                entry ->
+                    Predicates.and(
+                        matchAnyValue(field, Set.of(entry.getKey())),
+                        matchValues(fields.subList(1, fields.size()), entry.getValue())))
+            .toList());
+  }
+
+  private static Predicate matchAnyValue(Field field, Set<Optional<Value>> values) {
+    return Predicates.or(
+        values.contains(Optional.empty())
+            ? Predicates.isNull(field.name())
+            : Predicates.alwaysFalse(),
+        Predicates.in(field.name(), values.stream().flatMap(Optional::stream).toList()));
   }
 }

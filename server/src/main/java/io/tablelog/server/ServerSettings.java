@@ -27,6 +27,7 @@ public record ServerSettings(
     List<String> members,
     Optional<String> advertisedAddress,
     Optional<CleanupSchedule> cleanup,
+    List<String> workerCommand,
     long cacheByteCount,
     ServerLimits limits,
     Optional<TlsFiles> tls,
@@ -92,6 +93,7 @@ public record ServerSettings(
     private List<String> members = List.of();
     private Optional<String> advertisedAddress = Optional.empty();
     private Optional<CleanupSchedule> cleanup = Optional.of(CleanupSchedule.DEFAULT);
+    private List<String> workerCommand = List.of();
     private long cacheByteCount = Runtime.getRuntime().maxMemory() / 2;
     private ServerLimits limits = ServerLimits.computeDefaults();
     private Optional<TlsFiles> tls = Optional.empty();
@@ -160,6 +162,13 @@ public record ServerSettings(
       return this;
     }
 
+    /** Sets the command of a supervised maintenance worker. By default, the server starts none. */
+    @CanIgnoreReturnValue
+    public Builder setWorkerCommand(List<String> workerCommand) {
+      this.workerCommand = List.copyOf(workerCommand);
+      return this;
+    }
+
     /** Sets the memory for file indexes and log objects. The default is half of the heap. */
     @CanIgnoreReturnValue
     public Builder setCacheByteCount(long cacheByteCount) {
@@ -220,6 +229,7 @@ public record ServerSettings(
           members,
           advertisedAddress,
           cleanup,
+          workerCommand,
           cacheByteCount,
           limits,
           tls,

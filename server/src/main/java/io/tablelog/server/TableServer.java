@@ -5,6 +5,7 @@ import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.maintenance.WorkerSupervisor;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
@@ -17,6 +18,7 @@ import io.tablelog.server.maintenance.CleanupScheduler;
 import io.tablelog.server.maintenance.IndexPreloader;
 import io.tablelog.server.maintenance.PeriodicTask;
 import io.tablelog.server.maintenance.Standby;
+import io.tablelog.server.maintenance.WorkerMetrics;
 import io.tablelog.server.metrics.ServerMetrics;
 import io.tablelog.server.request.Readiness;
 import io.tablelog.server.request.RecordCommitter;
@@ -127,6 +129,7 @@ public final class TableServer implements AutoCloseable {
     iceberg.addRoutes(http);
     http.startServing();
     rpc.startServing(gate, standby::followTable);
+    superviseWorker(policy);
   }
 
   /**
@@ -243,6 +246,17 @@ public final class TableServer implements AutoCloseable {
         new CleanupScheduler(pool, scheduler, address, getMembers(), schedule, metrics);
     closeSteps.push(cleanup::close);
     return cleanup::computeLagSeconds;
+  }
+
+  private void superviseWorker(Supplier<AccessPolicy> policy) {
+    if (!settings.workerCommand().isEmpty()) {
+      WorkerSupervisor supervisor =
+          new WorkerSupervisor(
+              () -> WorkerProcess.createBuilder(settings, getMembers(), policy.get()),
+              WorkerSupervisor.Timeouts.DEFAULT);
+      closeSteps.push(supervisor::close);
+      WorkerMetrics.registerMetrics(supervisor, metrics);
+    }
   }
 
   private void awaitCheckpoints() {

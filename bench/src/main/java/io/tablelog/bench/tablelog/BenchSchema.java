@@ -18,9 +18,11 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.schema.Value;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /** Converts the benchmark's files and queries to Tablelog's types. */
 final class BenchSchema {
@@ -57,7 +59,9 @@ final class BenchSchema {
           .append(' ')
           .append(base.type());
     }
-    return TableDefinition.parseText(columns.toString(), "part");
+    // The files are not Parquet, so no worker could rewrite them.
+    return TableDefinition.parseText(columns.toString(), "part")
+        .withProperties(Map.of(TableProperties.MAINTENANCE, "false"));
   }
 
   DataFile createDataFile(String path, SyntheticFile file) {

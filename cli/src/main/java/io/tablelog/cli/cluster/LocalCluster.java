@@ -3,6 +3,7 @@ package io.tablelog.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.cli.framework.Processes;
 import io.tablelog.simulator.SimulatorAdmin;
 import io.tablelog.storage.s3.S3Settings;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.tablelog.cli.cluster;
 
+import io.tablelog.cli.framework.Processes;
 import io.tablelog.cli.server.ServerJvmOptions;
 import io.tablelog.simulator.StorageNodeCommand;
 import io.tablelog.simulator.StorageNodeSettings;
@@ -9,8 +10,6 @@ import java.util.List;
 
 /** The command lines that start the nodes of a cluster. */
 final class NodeCommands {
-  private static final String MAIN_CLASS = "io.tablelog.cli.Main";
-
   private NodeCommands() {}
 
   static List<String> buildCommand(ClusterLayout layout, NodeProcess process) {
@@ -43,6 +42,6 @@ final class NodeCommands {
             ServerJvmOptions.chooseSharedOptions(
                 settings.tableServerCount(), settings.serverJvmOptions()));
     jvmOptions.addAll(settings.serverJvmOptions());
-    return Processes.buildJavaCommand(jvmOptions, MAIN_CLASS, arguments);
+    return Processes.buildJavaCommand(jvmOptions, Processes.MAIN_CLASS, arguments);
   }
 }

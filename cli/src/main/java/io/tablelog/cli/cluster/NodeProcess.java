@@ -2,6 +2,7 @@ package io.tablelog.cli.cluster;
 
 import com.google.common.hash.Hashing;
 import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.cli.framework.Processes;
 import io.tablelog.simulator.SimulatorAdmin;
 import java.io.File;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.tablelog.cli.demo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tablelog.cli.cluster.Processes;
 import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.cli.framework.Processes;
 import io.tablelog.client.Committed;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -6,7 +6,6 @@ import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -45,8 +44,8 @@ public final class CompactCommand extends EngineCommand {
   @Option(
       names = "--target-size",
       paramLabel = "SIZE",
-      description = "Of each new file (default: 128MiB).")
-  private String targetSize = Long.toString(CompactionOptions.DEFAULT_TARGET_BYTE_COUNT);
+      description = "Of each new file (default: the table's target-file-size, or 128MiB).")
+  private @Nullable String targetSize;
 
   @Option(
       names = "--sort-by",
@@ -88,7 +87,9 @@ public final class CompactCommand extends EngineCommand {
                 }
               });
     } else {
-      CompactionResult result = runWithProgress(createCompactor(catalog, engine)::runPass);
+      Compactor compactor = createCompactor(catalog, engine);
+      CompactionResult result =
+          runWithProgress(() -> compactor.runPass(Compactor.DEFAULT_BUSY_TIMEOUT));
       printResult(result, describeResult(result));
     }
   }
@@ -98,11 +99,13 @@ public final class CompactCommand extends EngineCommand {
   }
 
   private CompactionOptions getCompactionOptions() {
-    return new CompactionOptions(
-        Predicates.alwaysTrue(),
-        Units.parseByteCount(targetSize),
-        sortColumns.stream().map(String::strip).toList(),
-        rewriteAll);
+    CompactionOptions options =
+        CompactionOptions.DEFAULT
+            .withSortColumns(sortColumns.stream().map(String::strip).toList())
+            .withRewriteAll(rewriteAll);
+    return targetSize == null
+        ? options
+        : options.withTargetByteCount(Units.parseByteCount(targetSize));
   }
 
   private Compactor createCompactor(Catalog catalog, DataEngine engine) {

@@ -110,6 +110,15 @@ public final class ServerCommand extends BaseCommand {
   @Option(names = "--no-cleanup", description = "Schedule no cleanup.")
   private boolean noCleanup;
 
+  @Option(names = "--no-maintenance", description = "Start no worker that compacts and purges.")
+  private boolean noMaintenance;
+
+  @Option(
+      names = "--worker-java-option",
+      paramLabel = "OPTION",
+      description = "For the worker's JVM, such as --worker-java-option=-Xmx4g. Repeatable.")
+  private List<String> workerJavaOptions = List.of();
+
   @Option(
       names = "--cache-size",
       paramLabel = "SIZE",
@@ -176,6 +185,8 @@ public final class ServerCommand extends BaseCommand {
                 noCleanup
                     ? Optional.empty()
                     : Optional.of(new CleanupSchedule(cleanupInterval, retention)))
+            .setWorkerCommand(
+                noMaintenance ? List.of() : WorkerCommandLine.buildCommand(workerJavaOptions))
             .setLimits(
                 new ServerLimits(
                     defaults.maxPendingCount(), defaults.maxBufferedByteCount(), maxRequestRate))
@@ -183,6 +194,9 @@ public final class ServerCommand extends BaseCommand {
     checkArgument(
         (certificateChain == null) == (privateKey == null),
         "--tls-certificate and --tls-key must be given together");
+    checkArgument(
+        !noMaintenance || workerJavaOptions.isEmpty(),
+        "--worker-java-option cannot be used with --no-maintenance");
     if (certificateChain != null && privateKey != null) {
       settings.setTls(new TlsFiles(certificateChain, privateKey));
     }

@@ -48,7 +48,7 @@ public final class ServerJvmOptions {
     userOptions.addAll(List.of(arguments));
     List<String> options =
         isDedicated(userOptions)
-            ? chooseOptions(getMemoryMib(), true, userOptions)
+            ? chooseOptions(subtractWorkerMemory(getMemoryMib(), userOptions), true, userOptions)
             : chooseSharedOptions(1, userOptions);
     System.out.println(String.join(" ", options));
   }
@@ -56,6 +56,12 @@ public final class ServerJvmOptions {
   /** Returns the options of each of {@code serverCount} servers that share half of the memory. */
   public static List<String> chooseSharedOptions(int serverCount, List<String> userOptions) {
     return chooseOptions(getMemoryMib() / 2 / serverCount, false, userOptions);
+  }
+
+  static long subtractWorkerMemory(long memoryMib, List<String> serverArguments) {
+    return serverArguments.contains("--no-maintenance")
+        ? memoryMib
+        : memoryMib - WorkerCommandLine.computeHeapMib(memoryMib);
   }
 
   static boolean isDedicated(List<String> serverArguments) {
@@ -88,7 +94,7 @@ public final class ServerJvmOptions {
     return options;
   }
 
-  private static long getMemoryMib() {
+  static long getMemoryMib() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
         >> 20;
   }

@@ -27,12 +27,22 @@ public final class TableProperties {
   /** The comma-separated columns by which compaction sorts rows, unless it is given others. */
   public static final String SORT_BY = "sort-by";
 
+  /** The approximate size of the files that compaction writes, such as "256MiB". */
+  public static final String TARGET_FILE_SIZE = "target-file-size";
+
+  /** With the value "false", no worker rewrites the table's files. */
+  public static final String MAINTENANCE = "maintenance";
+
+  /** The limit on {@link #TARGET_FILE_SIZE}. */
+  public static final long MAX_TARGET_BYTE_COUNT = 1L << 40;
+
   /** The comma-separated columns that get statistics wherever they are in the schema. */
   public static final String STATISTICS_COLUMNS = "statistics.columns";
 
   /** The number of leading columns that get statistics. */
   public static final String STATISTICS_COLUMN_COUNT = "statistics.column-count";
 
+  private static final long DEFAULT_TARGET_BYTE_COUNT = 128L << 20;
   private static final int DEFAULT_STATISTICS_COLUMN_COUNT = 32;
   private static final List<String> COLUMN_LIST_KEYS = List.of(SORT_BY, STATISTICS_COLUMNS);
   private static final Splitter NAME_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
@@ -42,6 +52,18 @@ public final class TableProperties {
   /** Returns whether the properties let a job add vectors, which also needs format version 2. */
   public static boolean allowsDeletionVectors(TableDefinition definition) {
     return !"false".equals(definition.getProperties().get(DELETION_VECTORS));
+  }
+
+  /** Returns whether workers compact and purge the table's files. */
+  public static boolean allowsMaintenance(TableDefinition definition) {
+    return !"false".equals(definition.getProperties().get(MAINTENANCE));
+  }
+
+  /** Returns the table's {@link #TARGET_FILE_SIZE}, which is 128 MiB by default. */
+  public static long getTargetByteCount(TableDefinition definition) {
+    return Optional.ofNullable(definition.getProperties().get(TARGET_FILE_SIZE))
+        .flatMap(TableProperties::parseTargetByteCount)
+        .orElse(DEFAULT_TARGET_BYTE_COUNT);
   }
 
   /** Returns the columns that the property {@code key} names, in its order. */
@@ -98,7 +120,13 @@ public final class TableProperties {
   static void validateProperty(String key, String value, Schema schema) {
     if (key.equals(RETENTION) || key.equals(ERASURE_DEADLINE)) {
       var unused = parseDuration(key, value);
-    } else if (key.equals(DELETION_VECTORS)) {
+    } else if (key.equals(TARGET_FILE_SIZE)) {
+      checkArgument(
+          parseTargetByteCount(value).isPresent(),
+          "Invalid table property %s: '%s' is not a size between 1 and 2^40 bytes, such as 128MiB",
+          key,
+          value);
+    } else if (key.equals(DELETION_VECTORS) || key.equals(MAINTENANCE)) {
       checkArgument(
           value.equals("true") || value.equals("false"),
           "Invalid table property %s: '%s' is neither true nor false",
@@ -118,6 +146,15 @@ public final class TableProperties {
             key,
             name);
       }
+    }
+  }
+
+  private static Optional<Long> parseTargetByteCount(String value) {
+    try {
+      return Optional.of(Units.parseByteCount(value))
+          .filter(byteCount -> byteCount > 0 && byteCount <= MAX_TARGET_BYTE_COUNT);
+    } catch (IllegalArgumentException malformed) {
+      return Optional.empty();
     }
   }
 

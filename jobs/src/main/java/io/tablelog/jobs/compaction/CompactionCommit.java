@@ -1,11 +1,12 @@
 package io.tablelog.jobs.compaction;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.parquet.copy.FileCopy;
@@ -28,11 +29,6 @@ import org.roaringbitmap.RoaringBitmap;
  * inputs meanwhile are deleted from the outputs too, by deletion vectors.
  */
 final class CompactionCommit {
-  /**
-   * After this many refusals, groups that keep changing are given up, so that the others commit.
-   */
-  private static final int MAX_CATCH_UP_COUNT = 30;
-
   private final Transaction transaction;
   private final ObjectStore store;
   private final TableReader reader;
@@ -65,13 +61,14 @@ final class CompactionCommit {
   Optional<Result> commitCopies(List<FileCopy> copies) {
     List<Group> groups =
         copies.stream().map(copy -> new Group(copy, copy.inputs(), copy.outputs())).toList();
-    for (int refusalCount = 0; !groups.isEmpty(); refusalCount++) {
+    CommitTurn turn = new CommitTurn(transaction);
+    while (!groups.isEmpty()) {
       List<DataFile> inputs = groups.stream().flatMap(group -> group.inputs().stream()).toList();
       List<DataFile> outputs = groups.stream().flatMap(group -> group.outputs().stream()).toList();
       transaction.removeFiles(inputs);
       transaction.addFiles(outputs);
       try {
-        long version = transaction.commitWithoutBatchId().version();
+        long version = turn.commitTransaction(matchPartitions(groups));
         return Optional.of(
             new Result(version, groups.stream().map(Group::copy).toList(), inputs, outputs));
       } catch (CommitConflictException e) {
@@ -83,20 +80,21 @@ final class CompactionCommit {
         if (!reader.getDefinition().getSchema().equals(transaction.getDefinition().getSchema())) {
           break;
         }
-        groups =
-            updateGroups(
-                groups,
-                refusalCount < MAX_CATCH_UP_COUNT
-                    && TableProperties.allowsDeletionVectors(transaction.getDefinition()));
+        groups = updateGroups(groups);
       }
     }
     return Optional.empty();
   }
 
-  private List<Group> updateGroups(List<Group> groups, boolean mayWriteVectors) {
-    List<Partition> partitions =
-        groups.stream().map(group -> group.inputs().get(0).getPartition()).toList();
-    Map<String, DataFile> liveFiles = scanLiveFiles(transaction, partitions);
+  private Predicate matchPartitions(List<Group> groups) {
+    return FileGroups.matchPartitions(
+        transaction.getDefinition(),
+        Lists.transform(groups, group -> group.inputs().get(0).getPartition()));
+  }
+
+  private List<Group> updateGroups(List<Group> groups) {
+    boolean mayWriteVectors = TableProperties.allowsDeletionVectors(transaction.getDefinition());
+    Map<String, DataFile> liveFiles = scanLiveFiles(transaction, matchPartitions(groups));
     List<Group> updated = new ArrayList<>();
     List<FileCopy> changedCopies = new ArrayList<>();
     for (Group group : groups) {
@@ -127,12 +125,10 @@ final class CompactionCommit {
     return updated;
   }
 
-  /** Returns the files of {@code partitions}, and possibly others, by path. */
-  static Map<String, DataFile> scanLiveFiles(Transaction transaction, List<Partition> partitions) {
+  /** Returns the files of {@code partitions} by path. */
+  static Map<String, DataFile> scanLiveFiles(Transaction transaction, Predicate partitions) {
     return Maps.uniqueIndex(
-        transaction.scanFilesForCompaction(
-            FileGroups.coverPartitions(transaction.getDefinition(), partitions)),
-        DataFile::getPhysicalPath);
+        transaction.scanFilesForCompaction(partitions), DataFile::getPhysicalPath);
   }
 
   /** Returns those of {@code files} whose paths are still live, with their current vectors. */

@@ -1,60 +1,145 @@
 package io.tablelog.jobs.compaction;
 
+import com.google.common.collect.Sets;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.jobs.FileGroups;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Chooses the groups of files that a compaction combines. */
-public final class CompactionPlanner {
-  /** Below this size, the request costs more than the bytes, so rewriting is always worthwhile. */
+/**
+ * Chooses the groups of files to rewrite in a partition. Does no I/O. journal/compaction-tiers.md
+ * compares the alternatives.
+ *
+ * @param options with the table's defaults
+ * @param idleTimeout how long after its last write a partition's tiers are no longer expected to
+ *     fill
+ */
+record CompactionPlanner(
+    CompactionOptions options, PurgeSchedule purgeSchedule, Duration idleTimeout, Instant now) {
+  /** The number of files that fills a tier, and the ratio of row counts between tiers. */
+  private static final int FAN_IN = 20;
+
+  /** Below this size, a request costs more than its bytes. */
   private static final long TINY_BYTE_COUNT = 1 << 20;
 
-  /** A group is sorted as a whole, so larger groups give files whose ranges overlap less. */
-  private static final int SORTED_FILES_PER_GROUP = 16;
+  /** A group is sorted as a whole, so a larger one gives files whose ranges overlap less. */
+  private static final int SORTED_OUTPUTS_PER_GROUP = 16;
 
-  private CompactionPlanner() {}
+  /** Maintenance sorts less at once, because the next plan waits for the copy. */
+  private static final int SORTED_OUTPUTS_PER_DUE_GROUP = 4;
 
-  /** Returns disjoint groups, each within one partition, in partition order. */
-  public static List<List<DataFile>> planGroups(
-      Collection<DataFile> files, CompactionOptions options) {
-    long groupByteCount =
-        options.targetByteCount() * (options.sortColumns().isEmpty() ? 1 : SORTED_FILES_PER_GROUP);
-    if (options.rewriteAll()) {
-      return FileGroups.packFiles(files, groupByteCount);
+  /** Keeps the bounds of the outputs narrow. Paths approximate it in format version 1. */
+  private static final Comparator<DataFile> WRITE_ORDER =
+      Comparator.<DataFile>comparingLong(file -> file.getAttributes().addedVersion().orElse(0))
+          .thenComparing(Comparator.naturalOrder());
+
+  /** Plans the {@code files} of one partition. No group has one of {@code excludedPaths}. */
+  PartitionPlan planPartition(
+      List<DataFile> files, Set<String> excludedPaths, Instant lastWriteTime) {
+    Set<DataFile> remaining = new LinkedHashSet<>(files.stream().sorted(WRITE_ORDER).toList());
+    if (!excludedPaths.isEmpty()) {
+      remaining.removeIf(file -> excludedPaths.contains(file.getPhysicalPath()));
     }
-    List<DataFile> selected =
-        FileGroups.groupByPartition(files).values().stream()
-            .flatMap(
-                partitionFiles ->
-                    Stream.concat(
-                            selectSmallFiles(partitionFiles, options).stream(),
-                            partitionFiles.stream().filter(CompactionPlanner::hasManyDeletedRows))
-                        .distinct())
-            .toList();
-    return FileGroups.packFiles(selected, groupByteCount).stream()
-        .filter(group -> group.size() > 1 || hasManyDeletedRows(group.get(0)))
-        .toList();
+    Instant idleTime = lastWriteTime.plus(idleTimeout);
+    List<FileGroup> compactions =
+        switch (options.scope()) {
+          case DUE -> planCompactions(remaining, !idleTime.isAfter(now));
+          case SMALL_FILES -> planCompactions(remaining, true);
+          case DELETED_ROWS -> List.of();
+          case ALL -> createGroups(packFiles(remaining));
+        };
+    compactions.forEach(group -> group.files().forEach(remaining::remove));
+    List<FileGroup> purges = planPurges(remaining);
+
+    int smallFileCount = (int) files.stream().filter(this::isSmall).count();
+    List<DataFile> unpurged = files.stream().filter(file -> file.getDeletedRowCount() > 0).toList();
+    Stream<Instant> dueTimes =
+        Stream.concat(
+            unpurged.stream().map(purgeSchedule::computeDueTime),
+            Stream.of(smallFileCount > 1 ? idleTime : Instant.MAX));
+    return new PartitionPlan(
+        compactions,
+        purges,
+        new PartitionPlan.Summary(
+            smallFileCount,
+            compactions.stream().mapToDouble(FileGroup::computePriority).max().orElse(0),
+            compactions.stream().mapToLong(FileGroup::computeCost).sum(),
+            purges.stream().mapToLong(FileGroup::computeCost).sum(),
+            FileGroups.sumByteCounts(unpurged),
+            findEarliest(unpurged.stream().map(purgeSchedule::computeDeadline)),
+            lastWriteTime,
+            findEarliest(dueTimes.filter(now::isBefore))));
   }
 
-  /** From a quarter on, a rewrite copies at most three rows for each one that it purges. */
-  private static boolean hasManyDeletedRows(DataFile file) {
-    return file.getDeletedRowCount() > 0
-        && file.getDeletedRowCount() * 4 >= file.getPhysicalRowCount();
+  private List<FileGroup> planCompactions(Set<DataFile> files, boolean isIdle) {
+    List<List<DataFile>> runs = new ArrayList<>();
+    for (List<DataFile> run : packFiles(Sets.filter(files, this::isSmall))) {
+      List<DataFile> selected =
+          isFull(run) ? run : isIdle ? selectSimilarFiles(run) : selectFullTiers(run);
+      if (selected.size() > 1) {
+        runs.add(selected.stream().sorted(WRITE_ORDER).toList());
+      }
+    }
+    Set<DataFile> sparse = new LinkedHashSet<>(Sets.filter(files, file -> isSparse(file, isIdle)));
+    runs.forEach(run -> run.forEach(sparse::remove));
+    runs.addAll(packFiles(sparse));
+    return createGroups(runs);
+  }
+
+  private List<FileGroup> planPurges(Set<DataFile> files) {
+    return createGroups(
+        packFiles(
+            files.stream()
+                .filter(this::isPurgeDue)
+                .sorted(Comparator.comparing(purgeSchedule::computeDeadline))
+                .toList()));
   }
 
   /**
-   * Omits a file that is over twice as large as all smaller ones together. Each rewrite of a row
-   * then grows its file by half, so a stream's rows are rewritten a logarithmic number of times.
+   * Returns the highest full tier and all below it. Their rows move to a higher tier, so a row is
+   * rewritten at most once in each. Tiers count rows, because the bytes of tiny files are mostly
+   * footers, which a rewrite drops.
    */
-  private static List<DataFile> selectSmallFiles(List<DataFile> files, CompactionOptions options) {
-    List<DataFile> ascending =
+  private static List<DataFile> selectFullTiers(List<DataFile> files) {
+    Map<Integer, List<DataFile>> tiers =
         files.stream()
-            .filter(file -> file.getByteCount() <= options.targetByteCount() / 2)
-            .sorted(Comparator.comparingLong(DataFile::getByteCount))
-            .toList();
+            .collect(
+                Collectors.groupingBy(
+                    file -> computeTier(file.getLiveRowCount()),
+                    TreeMap::new,
+                    Collectors.toList()));
+    List<DataFile> ascending = new ArrayList<>();
+    int selectedCount = 0;
+    int outputTier = -1;
+    for (Map.Entry<Integer, List<DataFile>> tier : tiers.entrySet()) {
+      ascending.addAll(tier.getValue());
+      // An output that would fill the next tier is not written only to be rewritten.
+      if (tier.getValue().size() + (tier.getKey() == outputTier ? 1 : 0) >= FAN_IN) {
+        selectedCount = ascending.size();
+        outputTier = computeTier(FileGroups.sumRowCounts(ascending));
+      }
+    }
+    return ascending.subList(0, selectedCount);
+  }
+
+  private static int computeTier(long rowCount) {
+    return rowCount < FAN_IN ? 0 : 1 + computeTier(rowCount / FAN_IN);
+  }
+
+  /** Omits each file that is not tiny and is over twice as large as all smaller ones together. */
+  private static List<DataFile> selectSimilarFiles(List<DataFile> files) {
+    List<DataFile> ascending =
+        files.stream().sorted(Comparator.comparingLong(DataFile::getByteCount)).toList();
     int selectedCount = 0;
     long smallerByteCount = 0;
     for (int index = 0; index < ascending.size(); index++) {
@@ -64,7 +149,66 @@ public final class CompactionPlanner {
       }
       smallerByteCount += byteCount;
     }
-    // Path order approximates write order, which keeps the bounds of the outputs narrow.
-    return ascending.subList(0, selectedCount).stream().sorted().toList();
+    return ascending.subList(0, selectedCount);
+  }
+
+  /** Splits {@code files} into consecutive runs, of which all but the last are full. */
+  private List<List<DataFile>> packFiles(Collection<DataFile> files) {
+    List<List<DataFile>> runs = new ArrayList<>();
+    long runByteCount = 0;
+    for (DataFile file : files) {
+      if (runs.isEmpty() || runByteCount >= getFullByteCount()) {
+        runs.add(new ArrayList<>());
+        runByteCount = 0;
+      }
+      runs.get(runs.size() - 1).add(file);
+      runByteCount += FileGroup.estimateLiveByteCount(file);
+    }
+    return runs;
+  }
+
+  private List<FileGroup> createGroups(List<List<DataFile>> runs) {
+    int sortedRunCount =
+        options.scope() == CompactionScope.DUE
+            ? SORTED_OUTPUTS_PER_DUE_GROUP
+            : SORTED_OUTPUTS_PER_GROUP;
+    long maxByteCount =
+        options.sortColumns().isEmpty() ? 0 : sortedRunCount * options.targetByteCount();
+    return FileGroups.splitByWeight(runs, FileGroups::sumByteCounts, maxByteCount).stream()
+        .map(joined -> new FileGroup(joined.stream().flatMap(List::stream).toList()))
+        .toList();
+  }
+
+  private boolean isFull(List<DataFile> run) {
+    return new FileGroup(run).sumLiveByteCounts() >= getFullByteCount();
+  }
+
+  /** A run of small files that has reached this size is within 40% of the target. */
+  private long getFullByteCount() {
+    return options.targetByteCount() - options.targetByteCount() / 8;
+  }
+
+  private boolean isSmall(DataFile file) {
+    return file.getByteCount() <= options.targetByteCount() / 2;
+  }
+
+  /**
+   * From a quarter on, a rewrite copies at most three rows for each one that it drops. A stream's
+   * tiny file waits for its tier.
+   */
+  private boolean isSparse(DataFile file, boolean isIdle) {
+    return file.getDeletedRowCount() > 0
+        && file.getDeletedRowCount() * 4 >= file.getPhysicalRowCount()
+        && (isIdle || !isSmall(file) || file.getByteCount() > TINY_BYTE_COUNT);
+  }
+
+  private boolean isPurgeDue(DataFile file) {
+    return options.scope() == CompactionScope.DELETED_ROWS
+        ? file.getDeletedRowCount() > 0
+        : !purgeSchedule.computeDueTime(file).isAfter(now);
+  }
+
+  private static Instant findEarliest(Stream<Instant> times) {
+    return times.min(Comparator.naturalOrder()).orElse(Instant.MAX);
   }
 }

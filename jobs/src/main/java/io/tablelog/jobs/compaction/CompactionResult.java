@@ -1,17 +1,46 @@
 package io.tablelog.jobs.compaction;
 
 import io.tablelog.client.FileTotals;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.jobs.FileGroups;
+import java.util.List;
 
 /**
  * What a compaction pass committed.
  *
  * @param version the last version committed, or the version read if there was nothing to do
  * @param deferredPartitionCount the partitions left for a later pass, because a running job has
- *     declared them or has replaced some of their files, or a file is unreadable
+ *     declared them or has replaced some of their files
  */
 public record CompactionResult(
     long version,
     int commitCount,
     FileTotals added,
     FileTotals removed,
-    int deferredPartitionCount) {}
+    int deferredPartitionCount) {
+  static CompactionResult createEmpty(long readVersion) {
+    FileTotals none = new FileTotals(0, 0, 0);
+    return new CompactionResult(readVersion, 0, none, none, 0);
+  }
+
+  CompactionResult withCommit(
+      long committedVersion, List<DataFile> addedFiles, List<DataFile> removedFiles) {
+    return new CompactionResult(
+        committedVersion,
+        commitCount + 1,
+        addFiles(added, addedFiles),
+        addFiles(removed, removedFiles),
+        deferredPartitionCount);
+  }
+
+  CompactionResult withDeferredPartitionCount(int count) {
+    return new CompactionResult(version, commitCount, added, removed, count);
+  }
+
+  private static FileTotals addFiles(FileTotals totals, List<DataFile> files) {
+    return new FileTotals(
+        totals.fileCount() + files.size(),
+        totals.rowCount() + FileGroups.sumRowCounts(files),
+        totals.byteCount() + FileGroups.sumByteCounts(files));
+  }
+}

@@ -1,76 +1,88 @@
 package io.tablelog.jobs.compaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
-import io.tablelog.client.Change;
-import io.tablelog.client.CommitOutcomeUnknownException;
-import io.tablelog.client.LeaseClosedException;
+import com.google.common.collect.Maps;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import io.tablelog.client.TableUnavailableException;
-import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
-import io.tablelog.client.VersionUnavailableException;
-import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.expression.Predicates;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.StorageException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts one table in passes. The first pass examines every partition, and later passes only
- * those that have changed or were deferred. Not thread-safe; any number may share a table.
+ * Compacts one table. It first examines every partition, and later only those that have changed.
+ * Not thread-safe. Any number of compactors may share a table, and each works on other partitions.
  */
 public final class Compactor {
-  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-  private static final long MAX_COMMIT_BYTE_COUNT = 4L << 30;
-  private static final long MAX_COMMIT_FILE_COUNT = 10_000;
+  /** The default time between the steps of continuous compaction. */
+  public static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(10);
 
-  /** More failures in one pass suggest a cause that no file has, such as a full disk. */
-  private static final int MAX_FAILED_GROUP_COUNT = 100;
+  /**
+   * How long commands wait for partitions that other jobs are using. A worker's batch is shorter.
+   */
+  public static final Duration DEFAULT_BUSY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+  /** A partition is idle after this many intervals without a write: by default, over an hour. */
+  private static final int IDLE_INTERVAL_COUNT = 400;
+
+  private static final Duration UNREADABLE_RETRY_DELAY = Duration.ofMinutes(10);
+  private static final Duration MAX_CONTENTION_DELAY = Duration.ofMillis(500);
+  private static final int BATCH_GROWTH_FACTOR = 4;
 
   private final Table table;
   private final FileStores fileStores;
   private final GroupCopier copier;
   private final ProgressListener progress;
-  private final Set<Partition> deferredPartitions = new HashSet<>();
+  private final UnreadableFiles unreadableFiles = new UnreadableFiles();
+  private final PartitionTracker tracker;
   private CompactionOptions options;
   private Function<Schema, Predicate> filterFactory;
-  private BoundPredicate examinedFilter = BoundPredicate.ALWAYS_TRUE;
-  private long examinedVersion = -1;
+  private Duration interval = DEFAULT_INTERVAL;
+  private boolean hasMoreWork;
+
+  /**
+   * Starts at 1, so that a file which crashes the process soon blocks only its own partition: the
+   * next process finds that one still declared.
+   */
+  private int maxStepPartitionCount = 1;
 
   /**
    * Runs a {@link io.tablelog.parquet.copy.FileCopier} on each group, in this process or in others.
    */
-  @FunctionalInterface
   public interface GroupCopier {
     /**
      * Copies the live rows of each group to new files of {@code transaction}, without adding them.
      */
     List<FileCopy> copyGroups(
-        Transaction transaction, List<List<DataFile>> groups, CompactionOptions options);
+        Table table, Transaction transaction, List<FileGroup> groups, CompactionOptions options);
+
+    /** Returns the size of a batch of groups that keeps all processors busy for some seconds. */
+    long getBatchByteCount();
   }
+
+  /** A version of the table, with the planner for its definition and for the current time. */
+  private record Head(Snapshot snapshot, CompactionPlanner planner) {}
 
   public Compactor(
       Table table,
@@ -83,6 +95,7 @@ public final class Compactor {
     this.options = options;
     this.copier = copier;
     this.progress = progress;
+    this.tracker = new PartitionTracker(table, unreadableFiles);
     this.filterFactory = schema -> options.filter();
   }
 
@@ -94,76 +107,99 @@ public final class Compactor {
     this.filterFactory = filterFactory;
   }
 
-  /**
-   * Runs one pass, as a series of commits of bounded size.
-   *
-   * @throws IncompleteCompactionException if some groups cannot be rewritten; the others are
-   *     committed
-   */
+  /** Sets the time between steps, which determines when a partition counts as idle. */
+  public void setInterval(Duration interval) {
+    checkArgument(
+        !interval.isNegative() && !interval.isZero(), "interval=%s is not positive", interval);
+    this.interval = interval;
+  }
+
+  /** Like {@link #runPass(Duration)}, but tries each partition once. */
   public CompactionResult runPass() {
-    Snapshot snapshot = table.getSnapshot();
-    Schema schema = snapshot.getDefinition().getSchema();
-    for (String name : options.sortColumns()) {
-      checkArgument(
-          !schema.getField(name).type().isNested(),
-          "Cannot sort by '%s', which is a struct, list or map",
-          name);
-    }
-    Predicate filter = filterFactory.apply(schema);
-    if (!filter.bindToSchema(schema).equals(examinedFilter)) {
-      // Partitions that have not changed may match now.
-      examinedVersion = -1;
-    }
-    Predicate predicate = Predicates.and(filter, findChangedPartitions(snapshot));
-    List<List<DataFile>> groups =
-        CompactionPlanner.planGroups(
-            snapshot.scanFiles(predicate), options.withDefaultsOf(snapshot.getDefinition()));
-    Pass pass = new Pass(snapshot.getVersion());
-    int completedCount = 0;
-    for (List<List<DataFile>> batch :
-        FileGroups.splitByWeight(groups, Compactor::weighGroup, MAX_COMMIT_BYTE_COUNT)) {
-      progress.reportProgress("Compacting groups", completedCount, groups.size());
-      pass.compactGroups(batch);
-      completedCount += batch.size();
-    }
-    examinedVersion = snapshot.getVersion();
-    examinedFilter = filter.bindToSchema(schema);
-    deferredPartitions.clear();
-    deferredPartitions.addAll(pass.deferred);
-    options = options.withRewriteAll(false);
-    CompactionResult result =
-        new CompactionResult(
-            pass.version,
-            pass.commitCount,
-            FileGroups.computeTotals(pass.added),
-            FileGroups.computeTotals(pass.removed),
-            pass.deferred.size());
-    if (!pass.failures.isEmpty()) {
-      throw new IncompleteCompactionException(result, pass.failures);
-    }
-    return result;
+    return runPass(Duration.ZERO);
   }
 
   /**
-   * Runs a pass every {@code interval} until the thread is interrupted. A pass that fails because
-   * of storage, a server, its lease or an unreadable file is logged and repeated.
+   * Rewrites everything in the scope of the options, as a series of commits of bounded size. After
+   * a pass with {@link CompactionScope#ALL}, later ones combine only small files.
+   *
+   * @param busyTimeout how long to retry, at the end, the partitions that other jobs were using
+   * @throws IncompleteCompactionException if some files cannot be read; the others are committed
+   */
+  public CompactionResult runPass(Duration busyTimeout) {
+    Head head = readHead(Instant.MAX);
+    CompactionPass pass = beginPass(head);
+    compactPartitions(pass, head, tracker.getDueSummaries());
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (pass.getResult().deferredPartitionCount() > 0
+        && stopwatch.elapsed().compareTo(busyTimeout) < 0) {
+      Delays.sleepRandomly(MAX_CONTENTION_DELAY);
+      head = readHead(Instant.MIN);
+      compactPartitions(
+          pass,
+          head,
+          Maps.filterKeys(tracker.getDueSummaries(), pass.takeDeferredPartitions()::contains));
+    }
+    if (options.scope() == CompactionScope.ALL) {
+      options = options.withScope(CompactionScope.SMALL_FILES);
+    }
+    return pass.finishPass();
+  }
+
+  /**
+   * Commits at most one batch of the compactions that save readers most, and one of the purges with
+   * the earliest deadlines. Repeated steps therefore starve neither kind, and reach a stream's new
+   * files within seconds whatever the backlog.
+   *
+   * @throws IncompleteCompactionException if some files cannot be read; later steps omit them for
+   *     ten minutes
+   */
+  public CompactionResult runStep() {
+    hasMoreWork = false;
+    Head head = readHead(table.getClock().instant().minus(UNREADABLE_RETRY_DELAY));
+    CompactionPass pass = beginPass(head);
+    for (WorkKind kind : WorkKind.values()) {
+      List<FileGroup> batch = selectBatch(head, kind);
+      if (!batch.isEmpty()) {
+        pass.compactBatch(batch);
+      }
+    }
+    CompactionResult result = pass.getResult();
+    if (result.commitCount() > 0) {
+      maxStepPartitionCount =
+          Math.min(
+              maxStepPartitionCount * BATCH_GROWTH_FACTOR,
+              PartitionTracker.MAX_SCANNED_PARTITION_COUNT);
+    } else if (result.deferredPartitionCount() > 0) {
+      // Compactors that chose the same partitions at the same time must not do so again.
+      hasMoreWork = true;
+      Delays.sleepRandomly(MAX_CONTENTION_DELAY);
+    }
+    return pass.finishPass();
+  }
+
+  /**
+   * Runs one pass, and then steps of {@link CompactionScope#DUE} until the thread is interrupted:
+   * one every {@code interval}, and more while there is a backlog. A failure of storage, a server,
+   * a lease or a file is logged, and the work is repeated.
    */
   public void runContinuously(Duration interval, Consumer<CompactionResult> listener)
       throws InterruptedException {
-    checkArgument(
-        !interval.isNegative() && !interval.isZero(), "interval=%s is not positive", interval);
+    setInterval(interval);
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       try {
-        listener.accept(runPass());
+        listener.accept(options.scope() == CompactionScope.DUE ? runStep() : runPass());
+        options = options.withScope(CompactionScope.DUE);
+        while (hasMoreWork()) {
+          listener.accept(runStep());
+        }
+      } catch (IncompleteCompactionException e) {
+        options = options.withScope(CompactionScope.DUE);
+        logFailure(e);
       } catch (RuntimeException e) {
-        if (isTransient(e)
-            || e instanceof IncompleteCompactionException
-            || e instanceof StorageException) {
-          LOG.warn(
-              "Compaction of table {} failed and will be repeated: {}",
-              table.getName(),
-              e.getMessage());
+        if (CompactionPass.isTransient(e) || e instanceof StorageException) {
+          logFailure(e);
         } else if (!Thread.currentThread().isInterrupted()) {
           throw e;
         }
@@ -172,159 +208,102 @@ public final class Compactor {
     }
   }
 
-  private static boolean isTransient(RuntimeException failure) {
-    return failure instanceof TableUnavailableException
-        || failure instanceof CommitOutcomeUnknownException
-        || failure instanceof LeaseClosedException
-        || failure instanceof VersionUnavailableException
-        || (failure instanceof StorageException storage && storage.isRetryable());
+  /** Returns whether the last step left work that another step could take at once. */
+  public boolean hasMoreWork() {
+    return hasMoreWork;
   }
 
-  /** Excludes the exceptions with which a listener or an engine cancels the work. */
-  private static boolean mayBeCausedByFile(RuntimeException failure) {
-    return !isTransient(failure)
-        && (failure instanceof TablelogException
-            || failure instanceof IllegalArgumentException
-            || failure instanceof StorageException
-            || failure instanceof UncheckedIOException);
+  /** Returns the work that the table's head has, including any that other compactors are doing. */
+  public CompactionBacklog readBacklog() {
+    var unused = readHead(Instant.MIN);
+    return getBacklog();
   }
 
-  private Predicate findChangedPartitions(Snapshot snapshot) {
-    if (examinedVersion < 0) {
-      return Predicates.alwaysTrue();
-    }
-    Set<Partition> partitions = new HashSet<>(deferredPartitions);
-    for (Change change :
-        table.readChanges(examinedVersion, snapshot.getVersion(), Predicates.alwaysTrue())) {
-      change.addedFiles().forEach(file -> partitions.add(file.getPartition()));
-    }
-    return FileGroups.coverPartitions(snapshot.getDefinition(), partitions);
+  /** Like {@link #readBacklog}, but as of the start of the last pass or step, and without I/O. */
+  public CompactionBacklog getBacklog() {
+    return tracker.computeBacklog();
   }
 
-  private static long weighGroup(List<DataFile> group) {
-    return Math.max(
-        FileGroups.sumByteCounts(group),
-        group.size() * (MAX_COMMIT_BYTE_COUNT / MAX_COMMIT_FILE_COUNT));
+  /** Updates the tracker. Files that failed at or before {@code retryTime} are planned again. */
+  private Head readHead(Instant retryTime) {
+    Snapshot snapshot = table.getSnapshot();
+    TableDefinition definition = snapshot.getDefinition();
+    CompactionPlanner planner =
+        new CompactionPlanner(
+            options
+                .withDefaultsOf(definition)
+                .withFilter(filterFactory.apply(definition.getSchema())),
+            PurgeSchedule.loadSchedule(table.getObjectStore(), definition),
+            interval.multipliedBy(IDLE_INTERVAL_COUNT),
+            table.getClock().instant());
+    unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);
+    tracker.updateSummaries(snapshot, planner);
+    return new Head(snapshot, planner);
   }
 
-  /** Ignores statistics: the combined bounds of files that do not match may match. */
-  private static boolean mayMatchPartition(BoundPredicate predicate, DataFile file) {
-    return predicate.mayMatch(
-        DataFile.builder()
-            .setPath(file.getPhysicalPath())
-            .setPartition(file.getPartition())
-            .build());
+  private CompactionPass beginPass(Head head) {
+    return new CompactionPass(
+        table, fileStores, copier, options, unreadableFiles, head.snapshot().getVersion());
   }
 
-  /** The commits of one pass. */
-  private final class Pass {
-    private final List<DataFile> added = new ArrayList<>();
-    private final List<DataFile> removed = new ArrayList<>();
-    private final Set<Partition> deferred = new HashSet<>();
-    private final List<RuntimeException> failures = new ArrayList<>();
-    private long version;
-    private int commitCount;
-
-    Pass(long version) {
-      this.version = version;
+  private void compactPartitions(CompactionPass pass, Head head, Map<Partition, Summary> due) {
+    List<List<Partition>> batches =
+        WorkKind.COMPACTION.splitPartitions(
+            due,
+            Summary::sumCosts,
+            copier.getBatchByteCount(),
+            PartitionTracker.MAX_SCANNED_PARTITION_COUNT);
+    int totalCount = due.size();
+    int completedCount = 0;
+    for (List<Partition> partitions : batches) {
+      // A long pass must not depend on the retention of its first version.
+      Snapshot snapshot = completedCount == 0 ? head.snapshot() : table.getSnapshot();
+      Map<Boolean, List<Partition>> byDeclaration =
+          partitions.stream()
+              .collect(Collectors.partitioningBy(DeclaredRewrites.readAll(table)::coversPartition));
+      requireNonNull(byDeclaration.get(true)).forEach(pass::deferPartition);
+      List<FileGroup> groups =
+          tracker
+              .planPartitions(snapshot, head.planner(), requireNonNull(byDeclaration.get(false)))
+              .stream()
+              .flatMap(plan -> plan.listGroups().stream())
+              .toList();
+      progress.reportProgress("Compacting partitions", completedCount, totalCount);
+      FileGroups.splitByWeight(groups, FileGroup::computeCost, copier.getBatchByteCount())
+          .forEach(pass::compactBatch);
+      completedCount += partitions.size();
     }
+  }
 
-    void compactGroups(List<List<DataFile>> plannedGroups) {
-      List<List<DataFile>> undeclared = omitDeclared(plannedGroups, group -> group);
-      if (undeclared.isEmpty()) {
-        return;
-      }
-      Instant readTime = Instant.now();
-      try (Transaction transaction = table.beginTransaction()) {
-        transaction.setOperation("compact");
-        // Only files that are live at the transaction's version are protected from cleanup.
-        List<Partition> partitions =
-            undeclared.stream().map(group -> group.get(0).getPartition()).toList();
-        Map<String, DataFile> liveFiles = CompactionCommit.scanLiveFiles(transaction, partitions);
-        List<List<DataFile>> groups = new ArrayList<>();
-        for (List<DataFile> planned : undeclared) {
-          List<DataFile> current = CompactionCommit.listLiveFiles(planned, liveFiles);
-          if (current.size() >= Math.min(2, planned.size())) {
-            groups.add(current);
-          }
-        }
-        if (!groups.isEmpty()) {
-          // A transaction that declared its rewrite during the copy would have to redo the inputs.
-          commitCopies(
-              new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime),
-              omitDeclared(copyReadableGroups(transaction, groups), FileCopy::inputs));
-        }
-      }
+  private List<FileGroup> selectBatch(Head head, WorkKind kind) {
+    Map<Partition, Summary> due =
+        Maps.filterValues(tracker.getDueSummaries(), summary -> kind.getCost(summary) > 0);
+    if (due.isEmpty()) {
+      return List.of();
     }
+    DeclaredRewrites declared = DeclaredRewrites.readAll(table);
+    List<List<Partition>> partitions =
+        kind.splitPartitions(
+            Maps.filterKeys(due, partition -> !declared.coversPartition(partition)),
+            kind::getCost,
+            copier.getBatchByteCount(),
+            maxStepPartitionCount);
+    List<PartitionPlan> plans =
+        tracker.planPartitions(
+            head.snapshot(), head.planner(), partitions.stream().findFirst().orElse(List.of()));
+    List<List<FileGroup>> batches =
+        FileGroups.splitByWeight(
+            plans.stream().flatMap(kind::streamGroups).toList(),
+            FileGroup::computeCost,
+            copier.getBatchByteCount());
+    hasMoreWork |= partitions.size() > 1 || batches.size() > 1;
+    return batches.stream().findFirst().orElse(List.of());
+  }
 
-    /** Bisects {@code groups} after a failure, and defers each group that fails by itself. */
-    private List<FileCopy> copyReadableGroups(
-        Transaction transaction, List<List<DataFile>> groups) {
-      try {
-        return copier.copyGroups(
-            transaction, groups, options.withDefaultsOf(transaction.getDefinition()));
-      } catch (RuntimeException e) {
-        if (!mayBeCausedByFile(e)
-            || Thread.currentThread().isInterrupted()
-            || failures.size() == MAX_FAILED_GROUP_COUNT) {
-          throw e;
-        }
-        if (groups.size() == 1) {
-          failures.add(e);
-          deferred.add(groups.get(0).get(0).getPartition());
-          return List.of();
-        }
-      }
-      return Lists.partition(groups, (groups.size() + 1) / 2).stream()
-          .flatMap(half -> copyReadableGroups(transaction, half).stream())
-          .toList();
-    }
-
-    private void commitCopies(CompactionCommit commit, List<FileCopy> copies) {
-      Set<FileCopy> abandoned = Sets.newIdentityHashSet();
-      abandoned.addAll(copies);
-      commit
-          .commitCopies(copies)
-          .ifPresent(
-              result -> {
-                version = result.version();
-                commitCount++;
-                removed.addAll(result.removed());
-                added.addAll(result.added());
-                result.copies().forEach(abandoned::remove);
-              });
-      abandoned.forEach(copy -> deferred.add(copy.inputs().get(0).getPartition()));
-    }
-
-    private <T> List<T> omitDeclared(List<T> groups, Function<T, List<DataFile>> getFiles) {
-      if (groups.isEmpty()) {
-        return groups;
-      }
-      // The holder of an overdue lease has probably died; if not, it redoes the compacted files.
-      Instant now = Instant.now();
-      BoundPredicate declared =
-          BoundPredicate.or(
-              table.getLeases().stream()
-                  .filter(lease -> lease.renewedAt().plus(lease.timeout()).isAfter(now))
-                  .flatMap(lease -> lease.declaredPredicate().stream())
-                  .toList());
-      return omitGroups(groups, getFiles, file -> mayMatchPartition(declared, file));
-    }
-
-    private <T> List<T> omitGroups(
-        List<T> groups,
-        Function<T, List<DataFile>> getFiles,
-        Function<DataFile, Boolean> isExcluded) {
-      List<T> kept = new ArrayList<>();
-      for (T group : groups) {
-        List<DataFile> files = getFiles.apply(group);
-        if (files.stream().anyMatch(isExcluded::apply)) {
-          deferred.add(files.get(0).getPartition());
-        } else {
-          kept.add(group);
-        }
-      }
-      return kept;
-    }
+  private void logFailure(RuntimeException failure) {
+    LOG.warn(
+        "Compaction of table {} failed and will be repeated: {}",
+        table.getName(),
+        failure.getMessage());
   }
 }

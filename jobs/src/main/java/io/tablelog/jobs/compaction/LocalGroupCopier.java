@@ -1,10 +1,8 @@
 package io.tablelog.jobs.compaction;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.file.DataFile;
-import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.copy.FileCopy;
@@ -13,16 +11,22 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
-/** Copies groups of files on threads of this process, in about half of its heap. */
+/**
+ * Copies groups of files on threads of this process. Thread-safe: concurrent calls share the
+ * threads, and about half of the heap.
+ */
 public final class LocalGroupCopier implements Compactor.GroupCopier {
   /** A small group mostly waits for the store, so several of them share a processor. */
-  private static final int SMALL_GROUPS_PER_THREAD = 8;
+  private static final int PERMITS_PER_THREAD = 8;
 
-  private static final long SMALL_GROUP_BYTE_COUNT = 1 << 20;
+  private static final long PERMIT_BYTE_COUNT = 1 << 20;
+  private static final long BATCH_BYTE_COUNT_PER_THREAD = 300 << 20;
 
   /** A copy needs the writer's memory limit for each of reading, sorting and writing. */
   private static final int BUFFERS_PER_COPY = 3;
@@ -32,19 +36,17 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
   private static final long TOTAL_BUFFER_BYTE_COUNT =
       Runtime.getRuntime().maxMemory() / 2 / BUFFERS_PER_COPY;
 
-  private final ObjectStore store;
   private final FileStores fileStores;
   private final ProgressListener progress;
   private final WriterOptions writerOptions;
   private final int threadCount;
+  private final Semaphore permits;
 
   public LocalGroupCopier(
-      ObjectStore store,
       FileStores fileStores,
       WriterOptions writerOptions,
       int maxThreadCount,
       ProgressListener progress) {
-    this.store = store;
     this.fileStores = fileStores;
     this.progress = progress;
     this.threadCount =
@@ -52,41 +54,61 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
             Longs.constrainToRange(
                 TOTAL_BUFFER_BYTE_COUNT / MIN_BUFFER_BYTE_COUNT, 1, maxThreadCount);
     this.writerOptions = writerOptions;
+    this.permits = new Semaphore(threadCount * PERMITS_PER_THREAD, true);
+  }
+
+  @Override
+  public long getBatchByteCount() {
+    return threadCount * BATCH_BYTE_COUNT_PER_THREAD;
   }
 
   @Override
   public List<FileCopy> copyGroups(
-      Transaction transaction, List<List<DataFile>> groups, CompactionOptions options) {
-    long bufferByteCount =
-        TOTAL_BUFFER_BYTE_COUNT / Ints.constrainToRange(groups.size(), 1, threadCount);
-    FileCopier copier =
-        new FileCopier(
-            new TableReader(transaction.getDefinition(), store, fileStores),
-            store,
-            transaction.getFileAllocator()::allocatePath,
-            writerOptions
-                .withTargetByteCount(options.targetByteCount())
-                .withMemoryByteCount(Math.min(MAX_BUFFER_BYTE_COUNT, bufferByteCount)));
-    Semaphore permits = new Semaphore(threadCount * SMALL_GROUPS_PER_THREAD, true);
+      Table table, Transaction transaction, List<FileGroup> groups, CompactionOptions options) {
+    ObjectStore store = table.getObjectStore();
+    TableReader reader = new TableReader(transaction.getDefinition(), store, fileStores);
+    long totalByteCount = 1 + groups.stream().mapToLong(FileGroup::sumLiveByteCounts).sum();
     AtomicLong completedCount = new AtomicLong();
     return Transfers.runOnThreads(
-        groups,
-        threadCount * SMALL_GROUPS_PER_THREAD,
+        groups.stream()
+            .sorted(Comparator.comparingLong(FileGroup::sumLiveByteCounts).reversed())
+            .toList(),
+        threadCount * PERMITS_PER_THREAD,
         group -> {
+          // A group gets the share of the threads and of the memory that it has of the bytes.
+          long byteCount = group.sumLiveByteCounts();
+          int groupThreadCount =
+              (int) Math.max(1, Math.round((double) threadCount * byteCount / totalByteCount));
+          WriterOptions groupOptions =
+              writerOptions
+                  .withTargetByteCount(group.computeOutputLimit(options.targetByteCount()))
+                  .withMemoryByteCount(
+                      Math.min(
+                          MAX_BUFFER_BYTE_COUNT,
+                          TOTAL_BUFFER_BYTE_COUNT / threadCount * groupThreadCount));
+          FileCopier copier =
+              new FileCopier(
+                  reader, store, transaction.getFileAllocator()::allocatePath, groupOptions);
           int permitCount =
               (int)
                   Math.min(
-                      SMALL_GROUPS_PER_THREAD,
-                      1 + FileGroups.sumByteCounts(group) / SMALL_GROUP_BYTE_COUNT);
-          permits.acquireUninterruptibly(permitCount);
-          try {
-            FileCopy copy = copier.copyLiveRows(group, options.sortColumns());
-            progress.reportProgress(
-                "Copying groups", completedCount.incrementAndGet(), groups.size());
-            return copy;
-          } finally {
-            permits.release(permitCount);
-          }
+                      (long) groupThreadCount * PERMITS_PER_THREAD,
+                      1 + byteCount / PERMIT_BYTE_COUNT);
+          FileCopy copy =
+              runWithPermits(
+                  permitCount, () -> copier.copyLiveRows(group.files(), options.sortColumns()));
+          progress.reportProgress(
+              "Copying groups", completedCount.incrementAndGet(), groups.size());
+          return copy;
         });
+  }
+
+  private FileCopy runWithPermits(int permitCount, Supplier<FileCopy> copyGroup) {
+    permits.acquireUninterruptibly(permitCount);
+    try {
+      return copyGroup.get();
+    } finally {
+      permits.release(permitCount);
+    }
   }
 }

@@ -87,6 +87,8 @@ public final class Deployment implements AutoCloseable {
           List.of(
               "server",
               "--no-warm-up",
+              // Every commit must be in a client's history, so the clients compact.
+              "--no-maintenance",
               "--warehouse=" + storage.getWarehouse(),
               "--port=" + endpoints.get(index).getPort(),
               "--http-port=" + endpoints.get(SERVER_COUNT + index).getPort(),

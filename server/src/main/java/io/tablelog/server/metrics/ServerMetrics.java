@@ -2,6 +2,7 @@ package io.tablelog.server.metrics;
 
 import com.google.common.base.Ascii;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -105,6 +106,19 @@ public final class ServerMetrics {
   public void addTableGauge(
       String name, String help, Supplier<Map<String, ? extends Number>> values) {
     GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames(TABLE_LABEL)
+        .callback(
+            callback ->
+                values.get().forEach((table, value) -> callback.call(value.doubleValue(), table)))
+        .register(registry);
+  }
+
+  /** Like {@link #addTableGauge}, for values that only grow, or restart from 0. */
+  public void addTableCounter(
+      String name, String help, Supplier<Map<String, ? extends Number>> values) {
+    CounterWithCallback.builder()
         .name(name)
         .help(help)
         .labelNames(TABLE_LABEL)

@@ -1,10 +1,11 @@
 package io.tablelog.spark.procedure;
 
 import io.tablelog.client.FileAllocator;
+import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.FileGroup;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.spark.session.TableFiles;
@@ -16,9 +17,18 @@ import org.apache.spark.util.Utils;
 
 /** Copies each group of a compaction in a task of its own. */
 record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
+  private static final long MIN_BATCH_BYTE_COUNT = 4L << 30;
+  private static final long BATCH_BYTE_COUNT_PER_CORE = 300L << 20;
+
+  @Override
+  public long getBatchByteCount() {
+    int coreCount = SparkSession.active().sparkContext().defaultParallelism();
+    return Math.max(MIN_BATCH_BYTE_COUNT, coreCount * BATCH_BYTE_COUNT_PER_CORE);
+  }
+
   @Override
   public List<FileCopy> copyGroups(
-      Transaction transaction, List<List<DataFile>> groups, CompactionOptions options) {
+      Table unused, Transaction transaction, List<FileGroup> groups, CompactionOptions options) {
     TableFiles table = head.travelTo(transaction.getSnapshot()).getFiles();
     FileAllocator allocator = transaction.getFileAllocator();
     // A session may use Kryo for RDD elements, which cannot restore immutable lists.
@@ -40,12 +50,13 @@ record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
   }
 
   private static FileCopy copyGroup(
-      TableFiles table, FileAllocator allocator, List<DataFile> group, CompactionOptions options) {
+      TableFiles table, FileAllocator allocator, FileGroup group, CompactionOptions options) {
     return new FileCopier(
             table.createReader(),
             table.getObjectStore(),
             allocator::allocatePath,
-            TableFiles.getWriterOptions().withTargetByteCount(options.targetByteCount()))
-        .copyLiveRows(group, options.sortColumns());
+            TableFiles.getWriterOptions()
+                .withTargetByteCount(group.computeOutputLimit(options.targetByteCount())))
+        .copyLiveRows(group.files(), options.sortColumns());
   }
 }

@@ -100,21 +100,22 @@ public final class Procedures {
   private static Result compactFiles(Warehouse warehouse, Arguments arguments) {
     TableVersion head = warehouse.loadHead(arguments.getText("table"));
     CompactionOptions options =
-        new CompactionOptions(
-            parseFileFilter(head, arguments.findText("condition").orElse("true")),
-            arguments
-                .findValue(OptionSpec.ofByteCount("target_size"))
-                .orElse(CompactionOptions.DEFAULT_TARGET_BYTE_COUNT),
-            arguments.getNames("sort_by"),
-            arguments.findText("rewrite_all").map(Boolean::parseBoolean).orElse(false));
+        CompactionOptions.DEFAULT
+            .withFilter(parseFileFilter(head, arguments.findText("condition").orElse("true")))
+            .withSortColumns(arguments.getNames("sort_by"))
+            .withRewriteAll(
+                arguments.findText("rewrite_all").map(Boolean::parseBoolean).orElse(false));
     CompactionResult result =
         new Compactor(
                 head.table(),
                 warehouse.getStorage().getStores(),
-                options,
+                arguments
+                    .findValue(OptionSpec.ofByteCount("target_size"))
+                    .map(options::withTargetByteCount)
+                    .orElse(options),
                 new ExecutorGroupCopier(head),
                 ProgressListener.NONE)
-            .runPass();
+            .runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
     return new Result(
         "version BIGINT, added_file_count BIGINT, removed_file_count BIGINT, deferred_partition_count INT",
         result.version(),

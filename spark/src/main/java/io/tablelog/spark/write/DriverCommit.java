@@ -49,7 +49,8 @@ final class DriverCommit {
                     : reads.beginTransaction());
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
     write.setOperation(operation);
-    if (replacement != null && write instanceof Transaction transaction) {
+    // The planner of other replacements follows their rows through a compaction.
+    if (replacement instanceof Replacement.WholeFiles && write instanceof Transaction transaction) {
       transaction.declareRewrite(replacement.getScope());
     }
   }

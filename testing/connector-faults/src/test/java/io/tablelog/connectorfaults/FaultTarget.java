@@ -1,6 +1,6 @@
 package io.tablelog.connectorfaults;
 
-import io.tablelog.cli.cluster.Processes;
+import io.tablelog.cli.framework.Processes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;

@@ -1,7 +1,7 @@
 package io.tablelog.connectorfaults;
 
 import com.google.common.collect.ImmutableList;
-import io.tablelog.cli.cluster.Processes;
+import io.tablelog.cli.framework.Processes;
 import io.tablelog.simulator.FreePorts;
 import java.io.File;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.tablelog.connectorfaults;
 
-import io.tablelog.cli.cluster.Processes;
+import io.tablelog.cli.framework.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

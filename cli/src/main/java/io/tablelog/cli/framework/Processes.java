@@ -1,6 +1,5 @@
-package io.tablelog.cli.cluster;
+package io.tablelog.cli.framework;
 
-import io.tablelog.cli.framework.CommandFailedException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -11,6 +10,9 @@ import java.util.Map;
 
 /** Starts, signals and waits for child JVMs. */
 public final class Processes {
+  /** The class that runs the {@code tablelog} command. */
+  public static final String MAIN_CLASS = "io.tablelog.cli.Main";
+
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   /** A condition whose evaluation may do I/O. */
@@ -79,7 +81,7 @@ public final class Processes {
   }
 
   /** Polls {@code condition}, and returns whether it was met within {@code timeout}. */
-  static boolean pollCondition(Duration timeout, Condition condition)
+  public static boolean pollCondition(Duration timeout, Condition condition)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.isMet()) {
@@ -92,7 +94,7 @@ public final class Processes {
   }
 
   /** Returns the launcher's options for the class data archive and for native access. */
-  static List<String> listInheritedJvmOptions() {
+  public static List<String> listInheritedJvmOptions() {
     return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(
             option ->

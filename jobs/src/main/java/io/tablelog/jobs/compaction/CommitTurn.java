@@ -1,0 +1,77 @@
+package io.tablelog.jobs.compaction;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.service.TableService;
+import io.tablelog.parquet.store.Transfers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps row changes from starving a compaction's commit. The compaction first yields to them. If
+ * they keep overtaking or delaying it, it reserves a turn among them, which delays no append.
+ */
+final class CommitTurn {
+  private static final int MAX_UNRESERVED_REFUSAL_COUNT = 5;
+  private static final Duration MAX_UNRESERVED_TIME = Duration.ofSeconds(15);
+
+  /** Doubles with each reservation, until it outlasts the older reservations of statements. */
+  private static final Duration FIRST_RESERVATION = Duration.ofSeconds(10);
+
+  private final Transaction transaction;
+  private final Stopwatch stopwatch = Stopwatch.createStarted();
+  private Duration nextReservationStart = MAX_UNRESERVED_TIME;
+  private Duration nextReservation = FIRST_RESERVATION;
+  private int refusalCount;
+
+  CommitTurn(Transaction transaction) {
+    this.transaction = transaction;
+  }
+
+  /**
+   * Commits the transaction, whose files are in {@code partitions}, and returns its version.
+   *
+   * @throws CommitConflictException if the caller must catch up and call again
+   */
+  long commitTransaction(Predicate partitions) {
+    CompletableFuture<Committed> commit = transaction.commitWithoutBatchIdAsync();
+    while (!awaitAnswer(commit)) {
+      reserveTurn(partitions);
+    }
+    try {
+      return Transfers.awaitResult(commit).version();
+    } catch (CommitConflictException conflict) {
+      boolean hasReserved = !nextReservation.equals(FIRST_RESERVATION);
+      if (++refusalCount >= MAX_UNRESERVED_REFUSAL_COUNT && !hasReserved) {
+        reserveTurn(partitions);
+      }
+      throw conflict;
+    }
+  }
+
+  /** Returns false if the next reservation is due before {@code commit} completes. */
+  private boolean awaitAnswer(CompletableFuture<Committed> commit) {
+    long timeoutMs = nextReservationStart.minus(stopwatch.elapsed()).toMillis();
+    return Transfers.awaitResult(
+        commit
+            .handle((committed, failure) -> true)
+            .completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS));
+  }
+
+  private void reserveTurn(Predicate partitions) {
+    Duration duration = nextReservation;
+    nextReservationStart = stopwatch.elapsed().plus(duration);
+    nextReservation = Comparators.min(duration.multipliedBy(2), TableService.MAX_RESERVATION);
+    try {
+      transaction.reserveRewrites(partitions, duration);
+    } catch (LeaseClosedException ignored) {
+      // The pending commit may have closed the lease. Its own outcome decides.
+    }
+  }
+}

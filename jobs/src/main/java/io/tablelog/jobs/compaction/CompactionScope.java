@@ -1,0 +1,16 @@
+package io.tablelog.jobs.compaction;
+
+/** Which files a compaction rewrites, among those that its filter selects. */
+public enum CompactionScope {
+  /**
+   * What maintenance rewrites: full tiers of small files, files with many deleted rows, and files
+   * whose purge is due. Frequent passes rewrite no more than rare ones.
+   */
+  DUE,
+  /** Like {@link #DUE}, but also combines small files whose tier is not full. */
+  SMALL_FILES,
+  /** Every file that has a deleted row, and no other. */
+  DELETED_ROWS,
+  /** Every file. */
+  ALL
+}

@@ -1,0 +1,187 @@
+package io.tablelog.jobs.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import com.google.common.collect.PeekingIterator;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Change;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.jobs.FileGroups;
+import io.tablelog.jobs.compaction.PartitionPlan.Summary;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which partitions of a table have work. It scans the table once, and from then on only the
+ * partitions that changed or whose plans expired. Its memory grows with the partitions, not with
+ * the files. Not thread-safe.
+ */
+final class PartitionTracker {
+  /** Bounds the size of a predicate. */
+  static final int MAX_SCANNED_PARTITION_COUNT = 1000;
+
+  /** Beyond this, a scan of the table is cheaper than reading its changes. */
+  private static final long MAX_REPLAYED_VERSION_COUNT = 100_000;
+
+  /** All summaries are invalid when one of these changes. */
+  private record PlanInputs(
+      long definitionVersion,
+      BoundPredicate filter,
+      CompactionScope scope,
+      PurgeSchedule purgeSchedule) {}
+
+  private final Table table;
+  private final UnreadableFiles unreadableFiles;
+  private final Map<Partition, Summary> summaries = new HashMap<>();
+  private final Set<Partition> stalePartitions = new HashSet<>();
+
+  /** The stale partitions that a commit other than a compaction has changed. */
+  private final Set<Partition> writtenPartitions = new HashSet<>();
+
+  private @Nullable PlanInputs inputs;
+  private long version;
+
+  PartitionTracker(Table table, UnreadableFiles unreadableFiles) {
+    this.table = table;
+    this.unreadableFiles = unreadableFiles;
+  }
+
+  /** Brings the summaries up to {@code snapshot}. */
+  void updateSummaries(Snapshot snapshot, CompactionPlanner planner) {
+    PlanInputs current =
+        new PlanInputs(
+            snapshot.getDefinitionVersion(),
+            planner.options().filter().bindToSchema(snapshot.getDefinition().getSchema()),
+            planner.options().scope(),
+            planner.purgeSchedule());
+    if (current.equals(inputs)
+        && version >= snapshot.getOldestRetainedVersion()
+        && snapshot.getVersion() - version <= MAX_REPLAYED_VERSION_COUNT) {
+      scanChangedPartitions(snapshot, planner);
+    } else {
+      inputs = null;
+      summaries.clear();
+      planFiles(snapshot, planner, Predicates.alwaysTrue(), plan -> {});
+      inputs = current;
+    }
+    stalePartitions.clear();
+    writtenPartitions.clear();
+    version = snapshot.getVersion();
+  }
+
+  /** Makes the next update scan {@code partition}. */
+  void invalidateSummary(Partition partition) {
+    stalePartitions.add(partition);
+  }
+
+  /** Plans at most {@link #MAX_SCANNED_PARTITION_COUNT} partitions, and updates their summaries. */
+  List<PartitionPlan> planPartitions(
+      Snapshot snapshot, CompactionPlanner planner, Collection<Partition> partitions) {
+    List<PartitionPlan> plans = new ArrayList<>();
+    if (!partitions.isEmpty()) {
+      Predicate predicate = FileGroups.matchPartitions(snapshot.getDefinition(), partitions);
+      Set<Partition> planned = planFiles(snapshot, planner, predicate, plans::add);
+      partitions.stream()
+          .filter(partition -> !planned.contains(partition))
+          .forEach(summaries::remove);
+    }
+    return plans;
+  }
+
+  /** Returns a view of the summaries that have due work. */
+  Map<Partition, Summary> getDueSummaries() {
+    return Maps.filterValues(summaries, Summary::hasDueWork);
+  }
+
+  CompactionBacklog computeBacklog() {
+    return new CompactionBacklog(
+        summaries.values().stream().mapToInt(Summary::smallFileCount).max().orElse(0),
+        getDueSummaries().size(),
+        summaries.values().stream().mapToLong(Summary::pendingPurgeByteCount).sum(),
+        summaries.values().stream()
+            .map(Summary::purgeDeadline)
+            .filter(Instant.MAX::isAfter)
+            .min(Comparator.naturalOrder()));
+  }
+
+  private void scanChangedPartitions(Snapshot snapshot, CompactionPlanner planner) {
+    if (snapshot.getVersion() > version) {
+      for (Change change :
+          table.readChanges(version, snapshot.getVersion(), Predicates.alwaysTrue())) {
+        Set<Partition> changed =
+            change.entry().kind() == HistoryEntry.Kind.COMPACTION
+                ? stalePartitions
+                : writtenPartitions;
+        Iterables.concat(change.addedFiles(), change.removedFiles())
+            .forEach(file -> changed.add(file.getPartition()));
+      }
+    }
+    stalePartitions.addAll(writtenPartitions);
+    stalePartitions.addAll(
+        Maps.filterValues(summaries, summary -> !summary.expiryTime().isAfter(planner.now()))
+            .keySet());
+    for (List<Partition> partitions :
+        Iterables.partition(new TreeSet<>(stalePartitions), MAX_SCANNED_PARTITION_COUNT)) {
+      var unused = planPartitions(snapshot, planner, partitions);
+    }
+  }
+
+  /** Returns the partitions that have a file. A scan lists each partition's files together. */
+  @CanIgnoreReturnValue
+  private Set<Partition> planFiles(
+      Snapshot snapshot,
+      CompactionPlanner planner,
+      Predicate predicate,
+      Consumer<PartitionPlan> consumer) {
+    Set<Partition> planned = new HashSet<>();
+    PeekingIterator<DataFile> files =
+        Iterators.peekingIterator(
+            snapshot
+                .iterateFiles(Predicates.and(planner.options().filter(), predicate))
+                .iterator());
+    while (files.hasNext()) {
+      Partition partition = requireNonNull(files.peek()).getPartition();
+      List<DataFile> partitionFiles = new ArrayList<>();
+      while (files.hasNext() && requireNonNull(files.peek()).isInPartition(partition)) {
+        partitionFiles.add(files.next());
+      }
+      Summary previous = summaries.remove(partition);
+      Instant lastWriteTime =
+          previous == null || writtenPartitions.contains(partition)
+              ? Comparators.min(snapshot.getTimestamp(), planner.now())
+              : previous.lastWriteTime();
+      PartitionPlan plan =
+          planner.planPartition(partitionFiles, unreadableFiles.getPaths(), lastWriteTime);
+      Summary summary = plan.summary();
+      if (summary.hasDueWork()
+          || summary.smallFileCount() > 1
+          || summary.pendingPurgeByteCount() > 0) {
+        summaries.put(partition, summary);
+      }
+      planned.add(partition);
+      consumer.accept(plan);
+    }
+    return planned;
+  }
+}

@@ -1,0 +1,220 @@
+package io.tablelog.maintenance;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.LocalGroupCopier;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compacts, purges and cleans the tables of a warehouse. It holds nothing that the tables lack, so
+ * any number of workers may run, and each may die or pause at any time. They share a table's
+ * partitions through its log.
+ */
+public final class MaintenanceWorker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MaintenanceWorker.class);
+
+  /** A table's task mostly waits for a server, the store or the copier's threads. */
+  private static final int CONCURRENT_TABLE_COUNT = 16;
+
+  private static final int CONCURRENT_CLEANUP_COUNT = 4;
+
+  /** The delay of a task is this fraction of the time for which its table has been idle. */
+  private static final int IDLE_TIME_PER_DELAY = 4;
+
+  private static final int MAX_DELAY_INTERVAL_COUNT = 12;
+  private static final Duration MIN_CLEANUP_DELAY = Duration.ofMinutes(5);
+  private static final Duration MAX_CLEANUP_DELAY = Duration.ofHours(6);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Catalog catalog;
+  private final WorkerSettings settings;
+  private final FileStores fileStores;
+  private final LocalGroupCopier copier;
+  private final Map<String, TableMaintenance> tables = new ConcurrentSkipListMap<>();
+  private final ScheduledExecutorService rewriteExecutor =
+      createExecutor("tablelog-rewrite-%d", CONCURRENT_TABLE_COUNT);
+  private final ScheduledExecutorService cleanupExecutor =
+      createExecutor("tablelog-cleanup-%d", CONCURRENT_CLEANUP_COUNT);
+
+  /** Creates a worker that does nothing yet. It does not close {@code catalog}. */
+  public MaintenanceWorker(Catalog catalog, WorkerSettings settings) {
+    this.catalog = catalog;
+    this.settings = settings;
+    this.fileStores = new FileStores(settings.environment());
+    this.copier =
+        new LocalGroupCopier(
+            fileStores,
+            WriterOptions.DEFAULT.withTemporaryDirectory(settings.temporaryDirectory()),
+            settings.threadCount(),
+            ProgressListener.NONE);
+  }
+
+  /**
+   * Does all the work that is due, and returns the tables' statuses.
+   *
+   * @throws RuntimeException the first failure, after all other work is done
+   */
+  @CanIgnoreReturnValue
+  public List<MaintenanceStatus> runOnce() {
+    List<RuntimeException> failures =
+        Transfers.runOnThreads(listNames(), CONCURRENT_TABLE_COUNT, this::maintainOnce).stream()
+            .flatMap(List::stream)
+            .toList();
+    if (!failures.isEmpty()) {
+      throw failures.get(0);
+    }
+    List<MaintenanceStatus> statuses = listStatuses();
+    if (statuses.isEmpty()) {
+      // Throws, because the table does not exist.
+      settings.tableName().ifPresent(catalog::loadTable);
+    }
+    return statuses;
+  }
+
+  /** Maintains the tables in the background until {@link #close}. Failed work is repeated. */
+  public void startMaintenance() {
+    var unused =
+        rewriteExecutor.scheduleWithFixedDelay(
+            this::discoverTables, 0, settings.interval().toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the status of each table that this worker has found, dropped ones included. */
+  public List<MaintenanceStatus> listStatuses() {
+    return tables.values().stream().flatMap(table -> table.findStatus().stream()).toList();
+  }
+
+  /** Abandons the running work, whose files cleanup deletes later. */
+  @Override
+  public void close() {
+    cleanupExecutor.shutdownNow();
+    rewriteExecutor.shutdownNow();
+    var unused = Uninterruptibles.awaitTerminationUninterruptibly(rewriteExecutor, CLOSE_TIMEOUT);
+    fileStores.close();
+  }
+
+  private List<RuntimeException> maintainOnce(String name) {
+    TableMaintenance table = tables.computeIfAbsent(name, this::createMaintenance);
+    List<RuntimeException> failures = new ArrayList<>();
+    runTask(table, table::rewriteDueFiles).ifPresent(failures::add);
+    if (settings.runsCleanup()) {
+      runTask(table, table::runCleanup).ifPresent(failures::add);
+    }
+    return failures;
+  }
+
+  private void discoverTables() {
+    try {
+      listNames().stream().filter(name -> !tables.containsKey(name)).forEach(this::startTable);
+    } catch (RuntimeException e) {
+      if (!rewriteExecutor.isShutdown()) {
+        LOG.warn("Cannot list the warehouse: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void startTable(String name) {
+    TableMaintenance table = createMaintenance(name);
+    tables.put(name, table);
+    rewriteExecutor.execute(() -> rewriteRepeatedly(table));
+    if (settings.runsCleanup()) {
+      cleanupExecutor.execute(() -> cleanRepeatedly(table));
+    }
+  }
+
+  private void rewriteRepeatedly(TableMaintenance table) {
+    var unused = runTask(table, table::rewriteUrgentFiles);
+    Duration interval = settings.interval();
+    Duration delay =
+        table.hasMoreWork()
+            ? Duration.ZERO
+            : computeDelay(table, interval, interval.multipliedBy(MAX_DELAY_INTERVAL_COUNT));
+    scheduleTask(rewriteExecutor, delay, () -> rewriteRepeatedly(table));
+  }
+
+  private void cleanRepeatedly(TableMaintenance table) {
+    var unused = runTask(table, table::runCleanup);
+    scheduleTask(
+        cleanupExecutor,
+        computeDelay(table, MIN_CLEANUP_DELAY, MAX_CLEANUP_DELAY),
+        () -> cleanRepeatedly(table));
+  }
+
+  /** Logs and returns the failure of {@code task}, if any. */
+  private Optional<RuntimeException> runTask(TableMaintenance table, Runnable task) {
+    try {
+      task.run();
+      return Optional.empty();
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      if (!rewriteExecutor.isShutdown()) {
+        table.recordFailure();
+        LOG.warn("Maintenance of table {} failed: {}", table.getName(), e.toString());
+      }
+      return Optional.of(
+          e instanceof RuntimeException failure ? failure : new TablelogException(e.toString(), e));
+    }
+  }
+
+  private List<String> listNames() {
+    return settings
+        .tableName()
+        .map(List::of)
+        .orElseGet(
+            () ->
+                Transfers.awaitResult(catalog.getObjectStore().listDirectories("")).stream()
+                    .filter(TableNames::isValid)
+                    .toList());
+  }
+
+  private TableMaintenance createMaintenance(String name) {
+    return new TableMaintenance(catalog, name, this::createCompactor);
+  }
+
+  private Compactor createCompactor(Table table) {
+    CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.DUE);
+    Compactor compactor = new Compactor(table, fileStores, options, copier, ProgressListener.NONE);
+    compactor.setInterval(settings.interval());
+    return compactor;
+  }
+
+  private static Duration computeDelay(TableMaintenance table, Duration minimum, Duration maximum) {
+    Duration delay = table.getIdleTime().dividedBy(IDLE_TIME_PER_DELAY);
+    return Comparators.max(minimum, Comparators.min(delay, maximum));
+  }
+
+  private static void scheduleTask(
+      ScheduledExecutorService executor, Duration delay, Runnable task) {
+    var unused = executor.schedule(task, delay.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** The executor discards the tasks that arrive after its shutdown. */
+  private static ScheduledExecutorService createExecutor(String nameFormat, int threadCount) {
+    return new ScheduledThreadPoolExecutor(
+        threadCount,
+        new ThreadFactoryBuilder().setDaemon(true).setNameFormat(nameFormat).build(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}

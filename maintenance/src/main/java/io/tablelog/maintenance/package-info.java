@@ -1,0 +1,5 @@
+/** The worker that keeps tables compacted and purged, and its supervision as a child process. */
+@NullMarked
+package io.tablelog.maintenance;
+
+import org.jspecify.annotations.NullMarked;

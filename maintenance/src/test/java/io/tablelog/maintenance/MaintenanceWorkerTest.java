@@ -1,0 +1,132 @@
+package io.tablelog.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MaintenanceWorkerTest extends WarehouseTest {
+  private static final Duration SHORT_INTERVAL = Duration.ofMillis(100);
+
+  @Test
+  void compactsFullTiersAndLaterIdlePartitions() {
+    appendFiles(0, 20, 1);
+    appendFiles(1, 3, 1);
+
+    assertThat(runOnce(Duration.ZERO).removedFileCount()).isEqualTo(20);
+    assertThat(listFiles(1)).hasSize(3);
+    assertThat(runOnce(Duration.ofHours(2)).removedFileCount()).isEqualTo(3);
+    assertExpectedRows();
+  }
+
+  @Test
+  void followsTheTablesProperties() {
+    appendFiles(0, 20, 1);
+    table.alterTable(SchemaChange.setProperty("maintenance", "false"));
+    assertThat(runOnce(Duration.ZERO).removedFileCount()).isZero();
+
+    table.alterTable(
+        SchemaChange.setProperty("maintenance", "true"),
+        SchemaChange.setProperty("target-file-size", "100"));
+    assertThat(runOnce(Duration.ZERO).removedFileCount()).isZero();
+
+    table.alterTable(SchemaChange.setProperty("target-file-size", "1MiB"));
+    assertThat(runOnce(Duration.ZERO).removedFileCount()).isEqualTo(20);
+    assertThatThrownBy(() -> table.alterTable(SchemaChange.setProperty("target-file-size", "0")))
+        .hasMessageContaining("target-file-size");
+  }
+
+  @Test
+  void purgesIdleTableOnlyNearTheDeadline() {
+    appendFiles(0, 1, 100);
+    deleteRow(7);
+
+    MaintenanceStatus early = runOnce(Duration.ofDays(13));
+    assertThat(early.removedFileCount()).isZero();
+    assertThat(early.purgeByteCount()).isEqualTo(listFiles(0).get(0).getByteCount());
+    Duration remaining =
+        Duration.between(Instant.now(), Instant.ofEpochMilli(early.purgeDeadlineMs()));
+    assertThat(remaining).isBetween(Duration.ofDays(19), Duration.ofDays(21));
+
+    MaintenanceStatus late = runOnce(remaining);
+    assertThat(late.purgeByteCount()).isZero();
+    assertThat(late.purgeDeadlineMs()).isNull();
+    assertThat(table.getSnapshot().getDeletedRowCount()).isZero();
+    assertExpectedRows();
+  }
+
+  @Test
+  void compactsThePartitionOfAnUnreadableFile() throws Exception {
+    appendFiles(0, 25, 1);
+    DataFile damaged = listFiles(0).get(11);
+    Files.writeString(Path.of(table.getLocation(damaged)), "damaged");
+    MaintenanceWorker worker = createWorker(Duration.ZERO, SHORT_INTERVAL);
+    worker.startMaintenance();
+    waitUntil(() -> listFiles(0).size() < 20);
+    appendFiles(0, 20, 1);
+    waitUntil(() -> listFiles(0).size() < 20);
+
+    assertThat(listFiles(0)).contains(damaged);
+    assertThat(worker.listStatuses().get(0).failureCount()).isOne();
+  }
+
+  @Test
+  void findsTableThatIsCreatedAgain() throws Exception {
+    Files.writeString(Files.createDirectory(directory.resolve("notes")).resolve("a.txt"), "text");
+    MaintenanceWorker worker = createWorker(Duration.ZERO, SHORT_INTERVAL);
+    worker.startMaintenance();
+    waitUntil(() -> !worker.listStatuses().isEmpty());
+    catalog.dropTable("t");
+    table = catalog.createTable("t", DEFINITION);
+    appendFiles(0, 20, 1);
+
+    waitUntil(() -> listFiles(0).size() == 1);
+    assertThat(worker.listStatuses()).extracting(MaintenanceStatus::table).containsExactly("t");
+  }
+
+  @Test
+  void keepsRowsExactWithSeveralWorkersBesideAppendsAndDeletes() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      createWorker(Duration.ZERO, SHORT_INTERVAL).startMaintenance();
+    }
+    appendFiles(0, 10, 10);
+    CompletableFuture<Void> deletes =
+        CompletableFuture.runAsync(() -> IntStream.range(0, 30).forEach(id -> deleteRow(3 * id)));
+    IntStream.range(0, 4).parallel().forEach(partition -> appendFiles(partition, 70, 10));
+    deletes.join();
+
+    waitUntil(() -> IntStream.range(0, 4).allMatch(partition -> listFiles(partition).size() < 25));
+    assertExpectedRows();
+  }
+
+  private MaintenanceStatus runOnce(Duration clockOffset) {
+    return Iterables.getOnlyElement(
+        createWorker(clockOffset, WorkerSettings.DEFAULT.interval()).runOnce());
+  }
+
+  private MaintenanceWorker createWorker(Duration clockOffset, Duration interval) {
+    MaintenanceWorker worker =
+        new MaintenanceWorker(
+            openCatalog(clockOffset),
+            new WorkerSettings(
+                Optional.empty(),
+                interval,
+                2,
+                WorkerSettings.DEFAULT.temporaryDirectory(),
+                false,
+                Map.of()));
+    closer.register(worker::close);
+    return worker;
+  }
+}

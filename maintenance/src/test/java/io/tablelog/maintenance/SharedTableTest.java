@@ -1,0 +1,111 @@
+package io.tablelog.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Scripted interleavings of a compactor's steps with other compactors and with statements. */
+class SharedTableTest extends WarehouseTest {
+  private static final CompactionOptions DUE =
+      CompactionOptions.DEFAULT.withScope(CompactionScope.DUE);
+
+  @Test
+  void startsWithThePartitionThatSavesReadersMost() {
+    appendFiles(0, 20, 1);
+    appendFiles(1, 30, 1);
+    Compactor compactor = engine.createCompactor(table, DUE);
+
+    assertThat(compactor.runStep().removed().fileCount()).isEqualTo(30);
+    assertThat(compactor.hasMoreWork()).isTrue();
+    assertThat(compactor.runStep().removed().fileCount()).isEqualTo(20);
+    assertThat(compactor.hasMoreWork()).isFalse();
+  }
+
+  @Test
+  void takesOnlyPartitionsThatNoOtherCompactorHas() {
+    appendFiles(0, 21, 1);
+    appendFiles(1, 20, 1);
+    Compactor second = engine.createCompactor(table, DUE);
+
+    CompactionResult first =
+        runStepWithPause(
+            () -> {
+              assertThat(second.runStep().removed().fileCount()).isEqualTo(20);
+              assertThat(second.runStep().commitCount()).isZero();
+            });
+
+    assertThat(first.removed().fileCount()).isEqualTo(21);
+    assertExpectedRows();
+  }
+
+  @Test
+  void takesOverFromPausedCompactorWhoseCopyThenCommitsNothing() {
+    appendFiles(0, 20, 10);
+    Compactor later =
+        engine.createCompactor(openCatalog(Duration.ofMinutes(2)).loadTable("t"), DUE);
+
+    CompactionResult paused =
+        runStepWithPause(
+            () -> {
+              assertThat(later.runStep().removed().fileCount()).isEqualTo(20);
+              deleteRow(5);
+            });
+
+    assertThat(paused.commitCount()).isZero();
+    assertThat(listFiles(0)).extracting(DataFile::getDeletedRowCount).containsExactly(1L);
+    assertExpectedRows();
+  }
+
+  @Test
+  void commitsAlthoughADeleteOvertakesEveryCatchUp() {
+    appendFiles(0, 20, 100);
+    List<CompletableFuture<Void>> deletes = new CopyOnWriteArrayList<>();
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("putObject")
+                  && arguments[0].toString().endsWith(DeletionVector.PATH_SUFFIX)) {
+                int id = deletes.size() + 1;
+                deletes.add(CompletableFuture.runAsync(() -> deleteRow(id)));
+                // The timeout expires once the compaction's reservation delays the delete.
+                deletes.get(id - 1).copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+              }
+              return method.invoke(catalog.getObjectStore(), arguments);
+            });
+    try (Catalog overtaken = Catalog.builder().setObjectStore(store).build()) {
+      CompactionResult result = runStepWithPause(overtaken.loadTable("t"), () -> deleteRow(0));
+      assertThat(result.removed().fileCount()).isEqualTo(20);
+    }
+    deletes.forEach(CompletableFuture::join);
+
+    assertThat(deletes).isNotEmpty();
+    assertExpectedRows();
+  }
+
+  private CompactionResult runStepWithPause(Runnable duringPause) {
+    return runStepWithPause(table, duringPause);
+  }
+
+  /** Runs {@code duringPause} between the step's copy and its commit. */
+  private CompactionResult runStepWithPause(Table handle, Runnable duringPause) {
+    return openEngine((phase, completedCount, totalCount) -> duringPause.run())
+        .createCompactor(handle, DUE)
+        .runStep();
+  }
+}
