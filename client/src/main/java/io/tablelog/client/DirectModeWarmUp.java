@@ -5,6 +5,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,7 +25,7 @@ final class DirectModeWarmUp {
 
   /** Starts the warm-up in the background, if a catalog of {@code warehouse} gains from it. */
   static void startIfUseful(String warehouse) {
-    if (warehouse.startsWith("s3://")
+    if (ObjectStores.isS3Location(warehouse)
         && Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT
         && !STARTED.getAndSet(true)) {
       Thread thread = new Thread(DirectModeWarmUp::runWarmUp, "tablelog-warm-up");

@@ -6,9 +6,12 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.configuration.GlobalConfiguration;
+import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public abstract class TablelogSink implements Sink<Row> {
     private List<String> servers = List.of();
     private @Nullable Boolean directFallback;
     private Map<String, String> environment = Map.of();
+    private Map<String, String> s3aSettings = Map.of();
     private @Nullable String writerId;
     private Duration leaseTimeout = DEFAULT_LEASE_TIMEOUT;
     private boolean allowsNonRestoredState;
@@ -72,6 +76,15 @@ public abstract class TablelogSink implements Sink<Row> {
             name);
       }
       environment = Map.copyOf(variables);
+      return this;
+    }
+
+    /**
+     * Adds the {@code s3.*} and {@code fs.s3a.*} settings of {@code configuration} to those of the
+     * installation's {@code config.yaml}. They are stored in the job graph.
+     */
+    public Builder setConfiguration(ReadableConfig configuration) {
+      s3aSettings = FileSystemSettings.readS3aSettings(configuration);
       return this;
     }
 
@@ -116,8 +129,13 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     SinkSettings loadSettings() {
+      Map<String, String> variables =
+          new HashMap<>(
+              FileSystemSettings.readS3aSettings(GlobalConfiguration.loadConfiguration()));
+      variables.putAll(s3aSettings);
+      variables.putAll(environment);
       TableConnection connection =
-          new TableConnection(warehouse, tableName, servers, directFallback, environment);
+          new TableConnection(warehouse, tableName, servers, directFallback, variables);
       try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
         Table table = catalog.loadTable(tableName);
         return new SinkSettings(

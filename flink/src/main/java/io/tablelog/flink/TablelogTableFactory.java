@@ -78,6 +78,7 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
                 Splitter.on(',').trimResults().omitEmptyStrings().splitToList(options.get(SERVERS)))
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
             .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
+            .setConfiguration(context.getConfiguration())
             .setEnvironment(options.get(ENVIRONMENT))
             .setLeaseTimeout(options.get(LEASE_TIMEOUT));
     options.getOptional(DIRECT_FALLBACK).ifPresent(builder::setDirectFallback);

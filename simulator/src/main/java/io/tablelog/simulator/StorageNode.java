@@ -85,7 +85,7 @@ public final class StorageNode implements AutoCloseable {
     this.settings = settings;
     this.replica = replica;
     firstNodeId = MessageCodec.computeFirstNodeId(settings.endpoints());
-    injector = new FaultInjector(settings.profile());
+    injector = new FaultInjector(settings.profile(), settings.endpoints().size(), System::nanoTime);
     replicaClients =
         IntStream.range(0, settings.endpoints().size()).mapToObj(this::createClient).toList();
     ObjectService service =

@@ -98,7 +98,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
   @Option(names = "--data-directory", required = true, description = "This node's own directory.")
   private Path dataDirectory;
 
-  @Option(names = "--profile", description = "none, s3-standard or s3-express.")
+  @Option(names = "--profile", description = "none, s3-standard, s3-throttled or s3-express.")
   private String profileName = LatencyProfile.NONE.toString();
 
   @Option(

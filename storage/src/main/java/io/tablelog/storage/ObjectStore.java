@@ -31,8 +31,9 @@ public interface ObjectStore extends AutoCloseable {
   CompletableFuture<Optional<ObjectInfo>> headObject(String key);
 
   /**
-   * Atomically creates an object unless the key exists. Sends one request. Transient errors give
-   * {@link CreateResult#UNKNOWN}; permanent errors, such as denied access, fail the future.
+   * Atomically creates an object unless the key exists. Sends one request. Permanent errors, such
+   * as denied access, and {@link ThrottledException} fail the future. Other errors give {@link
+   * CreateResult#UNKNOWN}.
    */
   CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes);
 

@@ -42,8 +42,8 @@ public record Workload(
         warmupS,
         durationS);
     checkArgument(
-        Set.of("s3-standard", "s3-express", "none").contains(storageProfile),
-        "storage_profile=%s must be s3-standard, s3-express or none",
+        Set.of("s3-standard", "s3-throttled", "s3-express", "none").contains(storageProfile),
+        "storage_profile=%s must be s3-standard, s3-throttled, s3-express or none",
         storageProfile);
     checkArgument(!tables.isEmpty(), "tables must not be empty");
     requireNonNull(cleanup, "cleanup must not be null");

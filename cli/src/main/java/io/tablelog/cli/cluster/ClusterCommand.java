@@ -91,7 +91,7 @@ public final class ClusterCommand {
         names = "--profile",
         paramLabel = "PROFILE",
         description =
-            "Storage latency: none, s3-standard or s3-express (default: none, or as before).")
+            "Storage latency: none, s3-standard, s3-throttled or s3-express (default: none, or as before).")
     private @Nullable String profile;
 
     @Option(

@@ -45,7 +45,8 @@ public final class DemoCommand extends BaseCommand {
   @Option(
       names = "--profile",
       paramLabel = "PROFILE",
-      description = "Storage latency: none, s3-standard or s3-express (default: s3-standard).")
+      description =
+          "Storage latency: none, s3-standard, s3-throttled or s3-express (default: s3-standard).")
   private String profile = "s3-standard";
 
   private final long startNanos = System.nanoTime();

@@ -1,12 +1,17 @@
 package io.tablelog.core.runtime;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.ThrottledException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One idempotent storage request, sent again when it is slow or fails, until a copy succeeds. */
+/**
+ * One idempotent storage request, sent again when it is slow or fails, until a copy succeeds. While
+ * the store throttles, a slow request gets no second copy.
+ */
 final class HedgedCall<T> {
   /** No copy is sent after this time. Copies in flight run to the store's own timeout. */
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
@@ -15,7 +20,14 @@ final class HedgedCall<T> {
   private static final Duration MAXIMUM_BACKOFF = Duration.ofMillis(320);
   private static final int MAXIMUM_IN_FLIGHT_COUNT = 4;
 
+  /** Throttling lasts for seconds, and each retry prolongs it, so retries are fewer and later. */
+  private static final Duration THROTTLED_RETRY_PERIOD = Duration.ofSeconds(30);
+
+  private static final Duration INITIAL_THROTTLED_BACKOFF = Duration.ofMillis(100);
+  private static final Duration MAXIMUM_THROTTLED_BACKOFF = Duration.ofMillis(6400);
+
   private final Scheduler scheduler;
+  private final ThrottlingState throttling;
   private final HedgeDelay hedgeDelay;
   private final Duration transferTime;
   private final Supplier<CompletableFuture<T>> request;
@@ -24,14 +36,18 @@ final class HedgedCall<T> {
 
   private int inFlightCount;
   private Duration backoff = INITIAL_BACKOFF;
+  private Duration throttledBackoff = INITIAL_THROTTLED_BACKOFF;
+  private boolean wasThrottled;
   private Scheduler.@Nullable Cancellable timer;
 
   HedgedCall(
       Scheduler scheduler,
+      ThrottlingState throttling,
       HedgeDelay hedgeDelay,
       Duration transferTime,
       Supplier<CompletableFuture<T>> request) {
     this.scheduler = scheduler;
+    this.throttling = throttling;
     this.hedgeDelay = hedgeDelay;
     this.transferTime = transferTime;
     this.request = request;
@@ -46,6 +62,12 @@ final class HedgedCall<T> {
   private void sendCopy() {
     synchronized (this) {
       if (result.isDone() || inFlightCount == MAXIMUM_IN_FLIGHT_COUNT) {
+        return;
+      }
+      if (inFlightCount > 0 && throttling.isThrottling()) {
+        if (canRetry()) {
+          scheduleCopy(MAXIMUM_BACKOFF);
+        }
         return;
       }
       inFlightCount++;
@@ -69,11 +91,16 @@ final class HedgedCall<T> {
 
   private void handleFailure(Throwable failure) {
     boolean retryable = failure instanceof StorageException storage && storage.isRetryable();
+    boolean isThrottled = failure instanceof ThrottledException;
     synchronized (this) {
       inFlightCount--;
+      if (isThrottled) {
+        wasThrottled = true;
+        throttling.recordThrottling();
+      }
       if (retryable && canRetry() && !result.isDone()) {
-        scheduleCopy(backoff.plus(scheduler.drawJitter(backoff)).dividedBy(2));
-        backoff = backoff.compareTo(MAXIMUM_BACKOFF) < 0 ? backoff.multipliedBy(2) : backoff;
+        Duration delay = isThrottled ? advanceThrottledBackoff() : advanceBackoff();
+        scheduleCopy(delay.plus(scheduler.drawJitter(delay)).dividedBy(2));
         return;
       }
       if (retryable && inFlightCount > 0) {
@@ -84,8 +111,21 @@ final class HedgedCall<T> {
     result.completeExceptionally(failure);
   }
 
+  private Duration advanceBackoff() {
+    Duration delay = backoff;
+    backoff = Comparators.min(delay.multipliedBy(2), MAXIMUM_BACKOFF);
+    return delay;
+  }
+
+  private Duration advanceThrottledBackoff() {
+    Duration delay = throttledBackoff;
+    throttledBackoff = Comparators.min(delay.multipliedBy(4), MAXIMUM_THROTTLED_BACKOFF);
+    return delay;
+  }
+
   private boolean canRetry() {
-    return scheduler.getNanoTime() - startNanos < RETRY_PERIOD.toNanos();
+    return scheduler.getNanoTime() - startNanos
+        < (wasThrottled ? THROTTLED_RETRY_PERIOD : RETRY_PERIOD).toNanos();
   }
 
   private synchronized void scheduleCopy(Duration delay) {

@@ -33,12 +33,14 @@ public final class HedgingObjectStore implements ObjectStore {
 
   private final ObjectStore store;
   private final Scheduler scheduler;
+  private final ThrottlingState throttling;
   private final HedgeDelay readDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(100));
   private final HedgeDelay writeDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(120));
 
   public HedgingObjectStore(ObjectStore store, Scheduler scheduler) {
     this.store = store;
     this.scheduler = scheduler;
+    this.throttling = new ThrottlingState(scheduler);
   }
 
   /** Returns the time that a request's body of {@code byteCount} bytes may add to its latency. */
@@ -147,7 +149,8 @@ public final class HedgingObjectStore implements ObjectStore {
 
   private <T> CompletableFuture<T> hedgeRequest(
       HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {
-    return new HedgedCall<>(scheduler, delay, estimateTransferTime(byteCount), request).startCall();
+    return new HedgedCall<>(scheduler, throttling, delay, estimateTransferTime(byteCount), request)
+        .startCall();
   }
 
   private static CreateResult requireKnown(String key, CreateResult result) {

@@ -6,12 +6,14 @@ import com.google.common.reflect.Reflection;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.ThrottledException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +43,50 @@ class HedgingObjectStoreTest {
                 : null);
   }
 
+  @Test
+  void outlastsEightSecondsOfThrottlingWithFewRequests() {
+    AtomicInteger requestCount = new AtomicInteger();
+    long endNanos = scheduler.getNanoTime() + Duration.ofSeconds(8).toNanos();
+    memory.putObject("key", new byte[] {7}).join();
+    CompletableFuture<byte[]> read =
+        createStore(
+                operation -> {
+                  requestCount.incrementAndGet();
+                  return scheduler.getNanoTime() < endNanos ? createThrottledResponse() : null;
+                })
+            .getRange("key", 0, 1);
+    scheduler.runFor(Duration.ofSeconds(15));
+    assertThat(read.getNow(null)).containsExactly(7);
+    assertThat(requestCount).hasValueLessThanOrEqualTo(7);
+  }
+
+  @Test
+  void hedgesSlowRequestOnlyAfterThrottlingEnds() {
+    AtomicInteger readCount = new AtomicInteger();
+    AtomicBoolean throttles = new AtomicBoolean(true);
+    ObjectStore store =
+        createStore(
+            operation -> {
+              if (operation.equals("putObject")) {
+                return throttles.getAndSet(false) ? createThrottledResponse() : null;
+              }
+              return readCount.incrementAndGet() == 1 ? new CompletableFuture<>() : null;
+            });
+    CompletableFuture<?> read = store.getObject("key");
+    CompletableFuture<?> write = store.putObject("key", new byte[1]);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(write).isCompleted();
+    assertThat(readCount).hasValue(1);
+    scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(read).isCompleted();
+  }
+
+  private static CompletableFuture<?> createThrottledResponse() {
+    return CompletableFuture.failedFuture(new ThrottledException("injected", "SlowDown", null));
+  }
+
   /** {@code findFault} maps an operation's name to its result, or to null for the real one. */
-  private void assertUploadSucceeds(
-      Duration virtualTime, Function<String, @Nullable CompletableFuture<?>> findFault)
-      throws IOException {
+  private ObjectStore createStore(Function<String, @Nullable CompletableFuture<?>> findFault) {
     ObjectStore faulty =
         Reflection.newProxy(
             ObjectStore.class,
@@ -52,8 +94,14 @@ class HedgingObjectStoreTest {
               CompletableFuture<?> fault = findFault.apply(method.getName());
               return fault != null ? fault : method.invoke(memory, arguments);
             });
+    return new HedgingObjectStore(faulty, scheduler);
+  }
+
+  private void assertUploadSucceeds(
+      Duration virtualTime, Function<String, @Nullable CompletableFuture<?>> findFault)
+      throws IOException {
     CompletableFuture<Void> upload =
-        new HedgingObjectStore(faulty, scheduler)
+        createStore(findFault)
             .uploadFile("key", Files.write(directory.resolve("source"), new byte[] {7}));
     scheduler.runFor(virtualTime);
     assertThat(upload).isCompleted();

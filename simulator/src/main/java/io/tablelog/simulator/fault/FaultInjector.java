@@ -1,23 +1,32 @@
 package io.tablelog.simulator.fault;
 
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Holds one node's current profile and faults, and counts its requests. Thread-safe. */
 public final class FaultInjector {
+  private static final int S3_WRITES_PER_SECOND = 3_500;
+  private static final int S3_READS_PER_SECOND = 5_500;
+
   private final AtomicLongArray requestCounts = new AtomicLongArray(RequestKind.values().length);
-  private final Map<String, Integer> prefixCountsInWindow = new HashMap<>();
-  private long windowSecond;
+  private final int nodeCount;
+  private final RequestRates faultRates;
+  private final RequestRates writeRates;
+  private final RequestRates readRates;
   private volatile LatencyProfile profile;
   private volatile Faults faults = Faults.NONE;
 
-  public FaultInjector(LatencyProfile profile) {
+  public FaultInjector(LatencyProfile profile, int nodeCount, LongSupplier nanoClock) {
+    this.nodeCount = nodeCount;
+    faultRates = new RequestRates(nanoClock);
+    writeRates = new RequestRates(nanoClock);
+    readRates = new RequestRates(nanoClock);
     this.profile = profile;
   }
 
@@ -75,11 +84,25 @@ public final class FaultInjector {
         bandwidth > 0 ? bandwidth : profile.downloadBytesPerSecond);
   }
 
+  /**
+   * Counts an operation against the profile's limit for the first segment of {@code key}. Each node
+   * enforces an equal share of that limit.
+   */
+  public boolean exceedsProfileLimit(RequestKind kind, String key) {
+    if (profile != LatencyProfile.S3_THROTTLED) {
+      return false;
+    }
+    String prefix = key.substring(0, key.indexOf('/') + 1);
+    return kind.isWrite()
+        ? writeRates.exceedsLimit(prefix, S3_WRITES_PER_SECOND / nodeCount)
+        : readRates.exceedsLimit(prefix, S3_READS_PER_SECOND / nodeCount);
+  }
+
   private RequestPlan.Outcome drawOutcome(
       Faults current, RequestKind kind, String key, RandomGenerator random) {
     if (current.outage) {
       return RequestPlan.Outcome.OUTAGE;
-    } else if (!current.prefixRateLimits.isEmpty() && exceedsRate(current.prefixRateLimits, key)) {
+    } else if (exceedsFaultLimit(current.prefixRateLimits, key) || exceedsProfileLimit(kind, key)) {
       return RequestPlan.Outcome.SLOW_DOWN;
     } else if (kind == RequestKind.CONDITIONAL_PUT && random.nextDouble() < current.conflictRatio) {
       return RequestPlan.Outcome.CONFLICT;
@@ -91,16 +114,10 @@ public final class FaultInjector {
     return RequestPlan.Outcome.NORMAL;
   }
 
-  private synchronized boolean exceedsRate(Map<String, Integer> limits, String key) {
-    long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
-    if (second != windowSecond) {
-      windowSecond = second;
-      prefixCountsInWindow.clear();
-    }
-    return limits.entrySet().stream()
-        .filter(limit -> key.startsWith(limit.getKey()))
-        .anyMatch(
-            limit ->
-                prefixCountsInWindow.merge(limit.getKey(), 1, Integer::sum) > limit.getValue());
+  private boolean exceedsFaultLimit(Map<String, Integer> limits, String key) {
+    return !limits.isEmpty()
+        && limits.entrySet().stream()
+            .filter(limit -> key.startsWith(limit.getKey()))
+            .anyMatch(limit -> faultRates.exceedsLimit(limit.getKey(), limit.getValue()));
   }
 }

@@ -17,6 +17,8 @@ public enum LatencyProfile {
       45_000_000,
       90_000_000,
       0.002),
+  /** {@link #S3_STANDARD} with the request limits of prefixes that S3 has not partitioned yet. */
+  S3_THROTTLED(S3_STANDARD),
   S3_EXPRESS(
       new Distribution(15, 35),
       new Distribution(3, 10),
@@ -64,7 +66,17 @@ public enum LatencyProfile {
     this.stallRatio = stallRatio;
   }
 
-  /** Returns the profile called {@code none}, {@code s3-standard} or {@code s3-express}. */
+  LatencyProfile(LatencyProfile base) {
+    this(
+        base.write,
+        base.read,
+        base.list,
+        base.uploadBytesPerSecond,
+        base.downloadBytesPerSecond,
+        base.stallRatio);
+  }
+
+  /** Returns the profile with a name such as {@code s3-standard}. */
   @JsonCreator
   public static LatencyProfile parseName(String name) {
     return Arrays.stream(values())

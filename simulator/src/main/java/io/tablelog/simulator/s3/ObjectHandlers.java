@@ -3,6 +3,8 @@ package io.tablelog.simulator.s3;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.tablelog.simulator.fault.FaultInjector;
+import io.tablelog.simulator.fault.RequestKind;
 import io.tablelog.simulator.http.HttpDates;
 import io.tablelog.simulator.http.Response;
 import io.tablelog.simulator.object.ObjectName;
@@ -23,8 +25,10 @@ final class ObjectHandlers {
   private static final String OVERRIDE_PREFIX = "response-";
 
   private final ObjectService service;
+  private final FaultInjector injector;
 
-  ObjectHandlers(ObjectService service) {
+  ObjectHandlers(ObjectService service, FaultInjector injector) {
+    this.injector = injector;
     this.service = service;
   }
 
@@ -176,10 +180,17 @@ final class ObjectHandlers {
 
   private CompletableFuture<Response> deleteListedKeys(S3Request request, XmlElement document) {
     Map<ObjectName, Precondition> targets = new LinkedHashMap<>();
+    Map<ObjectName, CompletableFuture<Void>> deletions = new LinkedHashMap<>();
     for (XmlElement object : document.getRequiredChildren("Object", MAX_DELETE_KEY_COUNT)) {
-      targets.put(
-          new ObjectName(request.name().bucket(), object.getText("Key")),
-          new Precondition(object.findText("ETag").orElse(null), null));
+      ObjectName name = new ObjectName(request.name().bucket(), object.getText("Key"));
+      if (injector.exceedsProfileLimit(RequestKind.DELETE, name.key())) {
+        deletions.put(
+            name,
+            CompletableFuture.failedFuture(
+                S3Error.SLOW_DOWN.createException("The prefix has exceeded its write limit")));
+      } else {
+        targets.put(name, new Precondition(object.findText("ETag").orElse(null), null));
+      }
     }
     boolean isQuiet = document.findText("Quiet").filter("true"::equals).isPresent();
     CompletableFuture<Void> batch =
@@ -189,7 +200,6 @@ final class ObjectHandlers {
                 targets.keySet().stream()
                     .filter(name -> Precondition.NONE.equals(targets.get(name)))
                     .toList());
-    Map<ObjectName, CompletableFuture<Void>> deletions = new LinkedHashMap<>();
     targets.forEach(
         (name, precondition) ->
             deletions.put(

@@ -20,7 +20,7 @@ public final class S3Endpoint {
 
   public S3Endpoint(ObjectService service, FaultInjector injector) {
     this.service = service;
-    this.dispatcher = new S3Dispatcher(service);
+    this.dispatcher = new S3Dispatcher(service, injector);
     this.injector = injector;
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** The validated {@code spark.sql.catalog.NAME.*} settings of one catalog. */
@@ -44,7 +45,8 @@ record CatalogSettings(String warehouse, OptionValues values, StorageAccess stor
           LEASE_TIMEOUT,
           REQUEST_TIMEOUT);
 
-  static CatalogSettings parseSettings(String catalogName, CaseInsensitiveStringMap options) {
+  static CatalogSettings parseSettings(
+      String catalogName, CaseInsensitiveStringMap options, Configuration hadoop) {
     Map<String, String> variables = new HashMap<>();
     Map<String, String> settings = new HashMap<>();
     options.forEach(
@@ -62,7 +64,8 @@ record CatalogSettings(String warehouse, OptionValues values, StorageAccess stor
         warehouse.isPresent(),
         "Set spark.sql.catalog.%s.warehouse to a directory or s3://bucket/prefix",
         catalogName);
-    return new CatalogSettings(warehouse.get(), values, new StorageAccess(variables));
+    return new CatalogSettings(
+        warehouse.get(), values, StorageAccess.fromHadoop(hadoop, variables));
   }
 
   /**

@@ -66,8 +66,7 @@ public final class DriverResources extends SparkListener {
   /** Returns the warehouse for catalog {@code options}. All sessions share its connections. */
   public Warehouse getWarehouse(String catalogName, CaseInsensitiveStringMap options) {
     return warehouses.computeIfAbsent(
-        Map.copyOf(options),
-        key -> Warehouse.openWarehouse(catalogName, options, context.applicationId()));
+        Map.copyOf(options), key -> Warehouse.openWarehouse(catalogName, options, context));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /**
@@ -27,10 +28,11 @@ public final class Warehouse {
   }
 
   static Warehouse openWarehouse(
-      String catalogName, CaseInsensitiveStringMap options, String applicationId) {
-    CatalogSettings settings = CatalogSettings.parseSettings(catalogName, options);
+      String catalogName, CaseInsensitiveStringMap options, SparkContext context) {
+    CatalogSettings settings =
+        CatalogSettings.parseSettings(catalogName, options, context.hadoopConfiguration());
     return new Warehouse(
-        settings.createCatalogBuilder().setOwner("spark " + applicationId).build(),
+        settings.createCatalogBuilder().setOwner("spark " + context.applicationId()).build(),
         settings.storage(),
         settings.getMaxStaleness());
   }

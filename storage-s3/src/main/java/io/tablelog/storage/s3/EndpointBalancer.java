@@ -1,6 +1,5 @@
 package io.tablelog.storage.s3;
 
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +11,7 @@ import java.util.function.Predicate;
  * Spreads requests over equivalent endpoints. The endpoint with the fewest requests in flight is
  * chosen, so a hedged request avoids a paused node without waiting for a timeout.
  */
-final class EndpointBalancer {
+final class EndpointBalancer<T> {
   /** Limits the connections of one client to a large cluster. */
   private static final int MAX_CANDIDATE_COUNT = 6;
 
@@ -21,16 +20,16 @@ final class EndpointBalancer {
   /** An endpoint that has answered none of its pending requests for this long gets no new ones. */
   private static final long SILENCE_LIMIT_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** One bucket URL and its state, which the balancer's monitor guards. */
-  static final class Endpoint {
-    private final URI bucketUri;
+  /** One target and its state, which the balancer's monitor guards. */
+  static final class Endpoint<T> {
+    private final T target;
     private int inFlightCount;
     private long penaltyEndNanos;
     private long silenceStartNanos;
 
-    private Endpoint(URI bucketUri, long nowNanos) {
+    private Endpoint(T target, long nowNanos) {
       this.penaltyEndNanos = nowNanos;
-      this.bucketUri = bucketUri;
+      this.target = target;
     }
 
     private boolean isPenalized(long nowNanos) {
@@ -41,27 +40,27 @@ final class EndpointBalancer {
       return inFlightCount > 0 && nowNanos - silenceStartNanos > SILENCE_LIMIT_NANOS;
     }
 
-    URI getBucketUri() {
-      return bucketUri;
+    T getTarget() {
+      return target;
     }
   }
 
-  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final List<Endpoint<T>> endpoints = new ArrayList<>();
   private final LongSupplier nanoClock;
   private int rotationIndex;
 
-  EndpointBalancer(List<URI> bucketUris, LongSupplier nanoClock) {
+  EndpointBalancer(List<T> targets, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    bucketUris.forEach(uri -> endpoints.add(new Endpoint(uri, nanoClock.getAsLong())));
+    targets.forEach(target -> endpoints.add(new Endpoint<>(target, nanoClock.getAsLong())));
     Collections.shuffle(endpoints);
   }
 
   /** Chooses the endpoint of one request. The caller must release it. */
-  synchronized Endpoint acquireEndpoint() {
-    List<Endpoint> candidates = findCandidates();
+  synchronized Endpoint<T> acquireEndpoint() {
+    List<Endpoint<T>> candidates = findCandidates();
     rotationIndex = (rotationIndex + 1) % candidates.size();
-    Endpoint chosen = candidates.get(rotationIndex);
-    for (Endpoint candidate : candidates) {
+    Endpoint<T> chosen = candidates.get(rotationIndex);
+    for (Endpoint<T> candidate : candidates) {
       if (candidate.inFlightCount < chosen.inFlightCount) {
         chosen = candidate;
       }
@@ -74,7 +73,7 @@ final class EndpointBalancer {
   }
 
   /** Ends a request. An endpoint that did not respond is avoided for a short time. */
-  synchronized void releaseEndpoint(Endpoint endpoint, boolean responded) {
+  synchronized void releaseEndpoint(Endpoint<T> endpoint, boolean responded) {
     endpoint.inFlightCount--;
     if (responded) {
       endpoint.silenceStartNanos = nanoClock.getAsLong();
@@ -83,9 +82,9 @@ final class EndpointBalancer {
     }
   }
 
-  private List<Endpoint> findCandidates() {
+  private List<Endpoint<T>> findCandidates() {
     long nowNanos = nanoClock.getAsLong();
-    List<Endpoint> candidates =
+    List<Endpoint<T>> candidates =
         selectEndpoints(
             endpoint -> !endpoint.isPenalized(nowNanos) && !endpoint.isSilent(nowNanos));
     if (candidates.isEmpty()) {
@@ -95,7 +94,7 @@ final class EndpointBalancer {
     return candidates.isEmpty() ? endpoints : candidates;
   }
 
-  private List<Endpoint> selectEndpoints(Predicate<Endpoint> filter) {
+  private List<Endpoint<T>> selectEndpoints(Predicate<Endpoint<T>> filter) {
     return endpoints.stream().filter(filter).limit(MAX_CANDIDATE_COUNT).toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.storage.s3;
 
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.ThrottledException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -13,9 +14,20 @@ final class Retries {
   private static final int MIN_ATTEMPTS = 8;
 
   private static final long INITIAL_BACKOFF_MILLIS = 25;
+  private static final long MIN_THROTTLED_BACKOFF_MILLIS = 500;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
   private Retries() {}
+
+  /** The counterpart of {@link #retryOperation} for an operation without a result. */
+  static void retryAction(Runnable action) {
+    var unused =
+        retryOperation(
+            () -> {
+              action.run();
+              return true;
+            });
+  }
 
   /** Runs {@code operation} until it succeeds, fails permanently or exhausts the retry timeout. */
   static <T> T retryOperation(Supplier<T> operation) {
@@ -29,6 +41,9 @@ final class Retries {
             attempt >= MIN_ATTEMPTS && System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos();
         if (!e.isRetryable() || exhausted) {
           throw e;
+        }
+        if (e instanceof ThrottledException) {
+          backoffMillis = Math.max(backoffMillis, MIN_THROTTLED_BACKOFF_MILLIS);
         }
       }
       try {

@@ -12,18 +12,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** Blocking transfers between local files and objects. Each holds at most one part in memory. */
 final class S3FileTransfers {
   private static final int MIN_PART_BYTES = 8 << 20;
   private static final int MAX_PART_COUNT = 10_000;
+  private static final int XML_BYTES_PER_PART = 200;
   private static final int MAX_UPLOAD_ATTEMPTS = 8;
 
   private final S3Transport transport;
+  private final S3ObjectRequests objects;
 
-  S3FileTransfers(S3Transport transport) {
+  S3FileTransfers(S3Transport transport, S3ObjectRequests objects) {
+    this.objects = objects;
     this.transport = transport;
   }
 
@@ -44,7 +54,8 @@ final class S3FileTransfers {
     try (InputStream input = Files.newInputStream(source)) {
       long byteCount = Files.size(source);
       if (byteCount <= MIN_PART_BYTES) {
-        sendWithRetries(new S3Request(SdkHttpMethod.PUT, key, input.readAllBytes()));
+        byte[] bytes = input.readAllBytes();
+        Retries.retryAction(() -> objects.putObject(key, bytes));
       } else {
         uploadMultipart(key, input, byteCount);
       }
@@ -54,54 +65,54 @@ final class S3FileTransfers {
   }
 
   void downloadFile(String key, Path target) {
-    retryOperation(
-        () -> {
-          S3Response response =
-              transport.sendRequest(
-                  new S3Request(SdkHttpMethod.GET, key), body -> copyToFile(body, target));
-          if (response.isKeyAbsent()) {
-            throw new ObjectNotFoundException(key);
-          }
-          return response.requireSuccess();
-        });
+    if (retryOperation(() -> objects.readObject(key, null, body -> copyToFile(body, target)))
+        .isEmpty()) {
+      throw new ObjectNotFoundException(key);
+    }
   }
 
-  private static byte[] copyToFile(InputStream body, Path target) throws IOException {
+  private static long copyToFile(InputStream body, Path target) throws IOException {
     try (OutputStream output = Files.newOutputStream(target)) {
-      body.transferTo(output);
+      return body.transferTo(output);
     } catch (FileSystemException e) {
       throw new StorageException("Cannot write the download target " + target + ": " + e, false, e);
     }
-    return new byte[0];
   }
 
   private void uploadMultipart(String key, InputStream input, long byteCount) throws IOException {
-    S3Request start =
-        new S3Request(SdkHttpMethod.POST, key, new byte[0]).addParameter("uploads", "");
+    CreateMultipartUploadRequest.Builder start =
+        transport.getWriteOptions().createUploadRequest().bucket(transport.getBucket()).key(key);
     String uploadId =
-        XmlDocuments.getChildText(
-            retryOperation(
+        retryOperation(
                 () ->
-                    XmlDocuments.parseResponse(
-                        transport.sendRequest(start), "InitiateMultipartUploadResult")),
-            "UploadId");
+                    transport.sendRequest(
+                        SdkHttpMethod.POST,
+                        key,
+                        (client, overrides) ->
+                            client.createMultipartUpload(
+                                start.overrideConfiguration(overrides).build())))
+            .uploadId();
     try {
       int partBytes = (int) Math.max(MIN_PART_BYTES, byteCount / MAX_PART_COUNT + 1);
-      List<Map<String, String>> parts = new ArrayList<>();
+      List<CompletedPart> parts = new ArrayList<>();
       for (long offset = 0; offset < byteCount; offset += partBytes) {
-        String partNumber = Integer.toString(parts.size() + 1);
-        S3Response response =
-            sendWithRetries(
-                new S3Request(SdkHttpMethod.PUT, key, input.readNBytes(partBytes))
-                    .addParameter("partNumber", partNumber)
-                    .addParameter("uploadId", uploadId));
-        parts.add(Map.of("PartNumber", partNumber, "ETag", response.requireHeader("ETag")));
+        parts.add(uploadPart(key, uploadId, parts.size() + 1, input.readNBytes(partBytes)));
       }
       completeUpload(key, uploadId, parts);
     } catch (IOException | StorageException e) {
       try {
-        transport.sendRequest(
-            new S3Request(SdkHttpMethod.DELETE, key).addParameter("uploadId", uploadId));
+        var unused =
+            transport.sendRequest(
+                SdkHttpMethod.DELETE,
+                key,
+                (client, overrides) ->
+                    client.abortMultipartUpload(
+                        request ->
+                            request
+                                .bucket(transport.getBucket())
+                                .key(key)
+                                .uploadId(uploadId)
+                                .overrideConfiguration(overrides)));
       } catch (StorageException abortFailure) {
         e.addSuppressed(abortFailure);
       }
@@ -109,27 +120,68 @@ final class S3FileTransfers {
     }
   }
 
-  private void completeUpload(String key, String uploadId, List<Map<String, String>> parts) {
-    S3Request request =
-        new S3Request(
-                SdkHttpMethod.POST,
-                key,
-                XmlDocuments.writeItems("CompleteMultipartUpload", "Part", parts, Map.of()))
-            .addParameter("uploadId", uploadId);
-    retryOperation(
-        () -> {
-          S3Response response = transport.sendRequest(request);
-          if (response.isUploadAbsent()) {
-            // An attempt whose response was lost may have consumed the upload id.
-            throw new UploadLostException(key);
-          }
-          return XmlDocuments.parseResponse(
-              response.requireNoError(), "CompleteMultipartUploadResult");
-        });
+  private CompletedPart uploadPart(String key, String uploadId, int partNumber, byte[] bytes) {
+    ChecksumAlgorithm checksum = transport.getWriteOptions().checksum();
+    UploadPartRequest.Builder request =
+        UploadPartRequest.builder()
+            .bucket(transport.getBucket())
+            .key(key)
+            .uploadId(uploadId)
+            .partNumber(partNumber)
+            .checksumAlgorithm(checksum);
+    UploadPartResponse response =
+        retryOperation(
+            () ->
+                transport.sendRequest(
+                    SdkHttpMethod.PUT,
+                    key,
+                    bytes.length,
+                    (client, overrides) ->
+                        client.uploadPart(
+                            request.overrideConfiguration(overrides).build(),
+                            S3Transport.createBody(bytes))));
+    CompletedPart.Builder part =
+        CompletedPart.builder().partNumber(partNumber).eTag(response.eTag());
+    if (checksum != null) {
+      // An upload that declared an algorithm must list the checksum of each part.
+      part.checksumCRC32(response.checksumCRC32())
+          .checksumCRC32C(response.checksumCRC32C())
+          .checksumSHA1(response.checksumSHA1())
+          .checksumSHA256(response.checksumSHA256());
+    }
+    return part.build();
   }
 
-  private S3Response sendWithRetries(S3Request request) {
-    return retryOperation(() -> transport.sendRequest(request).requireNoError());
+  private void completeUpload(String key, String uploadId, List<CompletedPart> parts) {
+    CompleteMultipartUploadRequest.Builder request =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(transport.getBucket())
+            .key(key)
+            .uploadId(uploadId)
+            .multipartUpload(upload -> upload.parts(parts));
+    S3Transport.Call<?> call =
+        (client, overrides) -> {
+          try {
+            CompleteMultipartUploadResponse response =
+                client.completeMultipartUpload(request.overrideConfiguration(overrides).build());
+            if (response.eTag() == null) {
+              // S3 sends status 200 before it assembles the object, and the result after it.
+              throw new IOException("The response ended before the result of the upload");
+            }
+            return response;
+          } catch (S3Exception response) {
+            if (response.statusCode() == 404 || S3Errors.getCode(response).equals("NoSuchUpload")) {
+              // An attempt whose response was lost may have consumed the upload id.
+              throw new UploadLostException(key);
+            }
+            throw response;
+          }
+        };
+    var unused =
+        retryOperation(
+            () ->
+                transport.sendRequest(
+                    SdkHttpMethod.POST, key, parts.size() * XML_BYTES_PER_PART, call));
   }
 
   /** The upload id is no longer valid, so only a new upload can establish the object's content. */

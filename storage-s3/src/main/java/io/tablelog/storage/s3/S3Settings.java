@@ -3,113 +3,141 @@ package io.tablelog.storage.s3;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import java.util.stream.Collectors;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 
-/**
- * How to connect to an S3 service.
- *
- * @param endpoints equivalent base URLs of an S3-compatible service, addressed in path style; empty
- *     for Amazon S3
- * @param requestTimeout the longest wait for a response or for its next bytes; an upload gets one
- *     more second per MiB
- */
-public record S3Settings(
-    List<URI> endpoints,
-    String region,
-    AwsCredentialsProvider credentialsProvider,
-    Duration requestTimeout) {
+/** How to connect to an S3 service. docs/storage.md lists the variables. Immutable. */
+public final class S3Settings {
   /** The variable with comma-separated endpoints. It overrides {@code AWS_ENDPOINT_URL}. */
-  public static final String ENDPOINTS_VARIABLE = "TABLELOG_S3_ENDPOINTS";
+  public static final String ENDPOINTS_VARIABLE = Variables.ENDPOINTS;
 
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
-  private static final String DEFAULT_REGION = "us-east-1";
 
-  public S3Settings {
-    endpoints = List.copyOf(endpoints);
-    for (URI endpoint : endpoints) {
-      if (endpoint.getHost() == null
-          || !("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme()))) {
-        throw new IllegalArgumentException(
-            "S3 endpoint \"" + endpoint + "\" is not an http:// or https:// URL");
-      }
-    }
+  private final Variables variables;
+  private final AwsProfile profile;
+  private final Duration requestTimeout;
+  private final List<URI> endpoints;
+  private final Region region;
+
+  private S3Settings(Variables variables, Duration requestTimeout) {
     if (requestTimeout.toMillis() <= 0) {
       throw new IllegalArgumentException("requestTimeout=" + requestTimeout + " is not positive");
     }
-  }
-
-  /** Creates settings for an S3-compatible service with static credentials. */
-  public static S3Settings forEndpoints(
-      List<URI> endpoints, String accessKeyId, String secretAccessKey) {
-    AwsCredentials credentials = AwsBasicCredentials.create(accessKeyId, secretAccessKey);
-    return new S3Settings(endpoints, DEFAULT_REGION, () -> credentials, DEFAULT_REQUEST_TIMEOUT);
+    this.variables = variables;
+    this.requestTimeout = requestTimeout;
+    profile = AwsProfile.selectProfile(variables);
+    endpoints =
+        variables
+            .findValue(Variables.ENDPOINTS, Variables.S3_ENDPOINT, Variables.ENDPOINT)
+            .or(() -> profile.findProperty("endpoint_url"))
+            .map(text -> Arrays.stream(text.split(",")).map(Variables::parseEndpoint).toList())
+            .orElse(List.of());
+    region =
+        variables
+            .findValue(Variables.REGION, Variables.DEFAULT_REGION)
+            .or(() -> profile.findProperty("region"))
+            .map(Region::of)
+            .orElseGet(() -> endpoints.isEmpty() ? resolveDefaultRegion() : Region.US_EAST_1);
   }
 
   /**
-   * Reads the standard {@code AWS_*} variables and {@link #ENDPOINTS_VARIABLE}. Credentials that
-   * are not in {@code environment} come from the AWS SDK's default provider chain, as does the
-   * region of Amazon S3.
+   * Creates settings for equivalent endpoints of an S3-compatible service, with static credentials.
+   */
+  public static S3Settings forEndpoints(
+      List<URI> endpoints, String accessKeyId, String secretAccessKey) {
+    return fromEnvironment(
+        Map.of(
+            Variables.ENDPOINTS,
+            endpoints.stream().map(URI::toString).collect(Collectors.joining(",")),
+            Variables.REGION,
+            Region.US_EAST_1.id(),
+            Variables.ACCESS_KEY_ID,
+            accessKeyId,
+            Variables.SECRET_ACCESS_KEY,
+            secretAccessKey));
+  }
+
+  /**
+   * Reads the {@code AWS_*}, {@code TABLELOG_S3_*} and proxy variables. What they leave open comes
+   * from the AWS profile, and then from the container or the instance.
    *
    * @throws IllegalArgumentException if an endpoint is invalid or no region is configured
    */
   public static S3Settings fromEnvironment(Map<String, String> environment) {
-    List<URI> endpoints =
-        findVariable(environment, ENDPOINTS_VARIABLE, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
-            .map(
-                text -> Arrays.stream(text.split(",")).map(String::strip).map(URI::create).toList())
-            .orElse(List.of());
-    String region =
-        findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION")
-            .orElseGet(() -> endpoints.isEmpty() ? resolveDefaultRegion() : DEFAULT_REGION);
-    return new S3Settings(
-        endpoints, region, createCredentialsProvider(environment), DEFAULT_REQUEST_TIMEOUT);
+    return new S3Settings(new Variables(environment), DEFAULT_REQUEST_TIMEOUT);
   }
 
-  /** Returns a copy with another request timeout. */
+  /**
+   * Returns a copy with another limit on the wait for a response or for its next bytes. An upload
+   * gets one more second per MiB.
+   */
   public S3Settings withRequestTimeout(Duration timeout) {
-    return new S3Settings(endpoints, region, credentialsProvider, timeout);
+    return new S3Settings(variables, timeout);
   }
 
-  private static AwsCredentialsProvider createCredentialsProvider(Map<String, String> environment) {
-    Optional<String> accessKeyId = findVariable(environment, "AWS_ACCESS_KEY_ID");
-    Optional<String> secretAccessKey = findVariable(environment, "AWS_SECRET_ACCESS_KEY");
-    if (accessKeyId.isEmpty() || secretAccessKey.isEmpty()) {
-      return DefaultCredentialsProvider.builder().build();
+  Variables getVariables() {
+    return variables;
+  }
+
+  AwsProfile getProfile() {
+    return profile;
+  }
+
+  Duration getRequestTimeout() {
+    return requestTimeout;
+  }
+
+  /** Returns equivalent base URLs of the service, or none if the AWS SDK chooses the endpoint. */
+  List<URI> getEndpoints() {
+    return endpoints;
+  }
+
+  Region getRegion() {
+    return region;
+  }
+
+  boolean usesTls() {
+    return endpoints.isEmpty()
+        || endpoints.stream().anyMatch(endpoint -> "https".equals(endpoint.getScheme()));
+  }
+
+  boolean usesPathStyle() {
+    return variables.findBoolean(Variables.PATH_STYLE).orElse(!endpoints.isEmpty());
+  }
+
+  /** Returns the ARN of the access point through which {@code bucket} is reached, if it has one. */
+  Optional<String> findAccessPoint(String bucket) {
+    Map<String, String> arnsByBucket = new HashMap<>();
+    for (String entry :
+        variables
+            .findValue(Variables.ACCESS_POINTS)
+            .map(text -> text.split(","))
+            .orElse(new String[0])) {
+      String[] bucketAndArn = entry.strip().split("=", 2);
+      if (bucketAndArn.length != 2
+          || !bucketAndArn[1].matches("arn:[^:]+:s3:[^:]+:[^:]+:accesspoint[/:].+")) {
+        throw new IllegalArgumentException(
+            "Invalid access point \"%s\" in %s: expected BUCKET=arn:aws:s3:REGION:ACCOUNT:accesspoint/NAME"
+                .formatted(entry, Variables.ACCESS_POINTS));
+      }
+      arnsByBucket.put(bucketAndArn[0], bucketAndArn[1]);
     }
-    Optional<String> sessionToken = findVariable(environment, "AWS_SESSION_TOKEN");
-    AwsCredentials credentials =
-        sessionToken.isPresent()
-            ? AwsSessionCredentials.create(
-                accessKeyId.get(), secretAccessKey.get(), sessionToken.get())
-            : AwsBasicCredentials.create(accessKeyId.get(), secretAccessKey.get());
-    return () -> credentials;
+    return Optional.ofNullable(arnsByBucket.get(bucket));
   }
 
-  private static String resolveDefaultRegion() {
+  private static Region resolveDefaultRegion() {
     try {
-      return new DefaultAwsRegionProviderChain().getRegion().id();
+      return new DefaultAwsRegionProviderChain().getRegion();
     } catch (SdkException e) {
       throw new IllegalArgumentException(
-          "No S3 region is configured: set AWS_REGION, or AWS_ENDPOINT_URL for an S3-compatible"
-              + " service",
+          "No S3 region is configured: set AWS_REGION, or AWS_ENDPOINT_URL for an S3-compatible service",
           e);
     }
-  }
-
-  private static Optional<String> findVariable(Map<String, String> environment, String... names) {
-    return Stream.of(names)
-        .map(name -> environment.getOrDefault(name, ""))
-        .filter(value -> !value.isBlank())
-        .findFirst();
   }
 }

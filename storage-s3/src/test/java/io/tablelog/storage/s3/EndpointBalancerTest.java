@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 
 class EndpointBalancerTest {
   private final AtomicLong nowNanos = new AtomicLong();
-  private final EndpointBalancer balancer =
-      new EndpointBalancer(Stream.of("a", "b", "c").map(URI::create).toList(), nowNanos::get);
+  private final EndpointBalancer<URI> balancer =
+      new EndpointBalancer<>(Stream.of("a", "b", "c").map(URI::create).toList(), nowNanos::get);
 
   @Test
   void sendsNoRequestOfBurstToSilentEndpoint() {
-    Endpoint silentEndpoint = balancer.acquireEndpoint();
+    Endpoint<URI> silentEndpoint = balancer.acquireEndpoint();
     nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
     assertThat(Stream.generate(balancer::acquireEndpoint).limit(30)).doesNotContain(silentEndpoint);
 
@@ -31,7 +31,8 @@ class EndpointBalancerTest {
 
   @Test
   void prefersSilentEndpointToFailedOne() {
-    List<Endpoint> busyEndpoints = Stream.generate(balancer::acquireEndpoint).limit(3).toList();
+    List<Endpoint<URI>> busyEndpoints =
+        Stream.generate(balancer::acquireEndpoint).limit(3).toList();
     nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
     balancer.releaseEndpoint(busyEndpoints.get(0), false);
     assertThat(balancer.acquireEndpoint()).isIn(busyEndpoints.subList(1, 3));
@@ -39,10 +40,10 @@ class EndpointBalancerTest {
 
   @Test
   void rotatesOverEndpointsWithoutPendingRequest() {
-    Endpoint stalledEndpoint = balancer.acquireEndpoint();
-    Set<Endpoint> chosenEndpoints = new HashSet<>();
+    Endpoint<URI> stalledEndpoint = balancer.acquireEndpoint();
+    Set<Endpoint<URI>> chosenEndpoints = new HashSet<>();
     for (int index = 0; index < 10; index++) {
-      Endpoint endpoint = balancer.acquireEndpoint();
+      Endpoint<URI> endpoint = balancer.acquireEndpoint();
       chosenEndpoints.add(endpoint);
       balancer.releaseEndpoint(endpoint, true);
     }

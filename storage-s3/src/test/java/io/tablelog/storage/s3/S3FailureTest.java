@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.ThrottledException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -42,7 +43,7 @@ class S3FailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {409, 429, 500, 503})
+  @ValueSource(ints = {409, 500, 503})
   void reportsUnknownOutcomeAfterOneTransientError(int status) throws IOException {
     ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, "Code")));
     assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
@@ -130,10 +131,21 @@ class S3FailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"307,TemporaryRedirect", "400,KMS.ThrottlingException", "400,RequestTimeout"})
+  @CsvSource({"307,TemporaryRedirect", "400,RequestTimeout"})
   void retriesTransientErrorCode(int status, String code) throws IOException {
     ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
     assertFailure(store.getObject("key"), true);
+    assertThat(store.findLastFailure()).get().asString().contains(code).doesNotContain("bucket/");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503,SlowDown", "429,Code", "400,KMS.ThrottlingException"})
+  void reportsThrottlingAfterOneRequest(int status, String code) throws IOException {
+    ObjectStore store = openStore(startServer(exchange -> sendError(exchange, status, code)));
+    assertThatThrownBy(store.createIfAbsent("key", new byte[1])::join)
+        .hasCauseInstanceOf(ThrottledException.class);
+    assertThatThrownBy(store.getObject("key")::join).hasCauseInstanceOf(ThrottledException.class);
+    assertThat(requestCount).hasValue(2);
     assertThat(store.findLastFailure()).get().asString().contains(code).doesNotContain("bucket/");
   }
 
@@ -172,33 +184,15 @@ class S3FailureTest {
                 sendError(exchange, 200, code);
               } else {
                 sendBody(
-                    exchange, 200, " \n<?xml version='1.0'?> <CompleteMultipartUploadResult/>");
+                    exchange,
+                    200,
+                    "<?xml version='1.0'?> \n <CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>");
               }
             });
     Path source = Files.write(directory.resolve("source"), new byte[9 << 20]);
     openStore(endpoint).uploadFile("key", source).join();
     assertThat(startCount).hasValue(expectedStartCount);
     assertThat(completionCount).hasValue(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "eu-west-1,bucket,https://bucket.s3.eu-west-1.amazonaws.com",
-    "eu-west-1,a.b,https://s3.eu-west-1.amazonaws.com/a.b",
-    "us-east-1,Legacy_Name,https://s3.us-east-1.amazonaws.com/Legacy_Name",
-    "cn-north-1,bucket,https://bucket.s3.cn-north-1.amazonaws.com.cn"
-  })
-  void computesAmazonAddressWithoutSendingRequest(String region, String bucket, URI expected) {
-    S3Settings settings =
-        S3Settings.fromEnvironment(
-            Map.of(
-                "AWS_REGION",
-                region,
-                "AWS_ACCESS_KEY_ID",
-                "test",
-                "AWS_SECRET_ACCESS_KEY",
-                "test"));
-    assertThat(S3Transport.resolveBucketUris(settings, bucket)).containsExactly(expected);
   }
 
   @Test

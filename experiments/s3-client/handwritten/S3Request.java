@@ -1,4 +1,4 @@
-package io.tablelog.storage.s3;
+package handwritten;
 
 import java.io.ByteArrayInputStream;
 import software.amazon.awssdk.http.ContentStreamProvider;

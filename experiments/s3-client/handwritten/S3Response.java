@@ -1,4 +1,4 @@
-package io.tablelog.storage.s3;
+package handwritten;
 
 import io.tablelog.storage.StorageException;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
-package io.tablelog.storage.s3;
+package handwritten;
 
-import static io.tablelog.storage.s3.Retries.retryOperation;
-import static io.tablelog.storage.s3.XmlDocuments.findChildren;
-import static io.tablelog.storage.s3.XmlDocuments.getChildText;
+import static handwritten.Retries.retryOperation;
+import static handwritten.XmlDocuments.findChildren;
+import static handwritten.XmlDocuments.getChildText;
 
 import io.tablelog.storage.ListPage;
 import io.tablelog.storage.ObjectInfo;

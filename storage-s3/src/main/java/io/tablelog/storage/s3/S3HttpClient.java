@@ -1,0 +1,66 @@
+package io.tablelog.storage.s3;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
+
+/**
+ * The HTTP client under the SDK's S3 client. It starts in the background, beside that client, and
+ * handles two responses that the SDK does not: a 412 whose connection is closed, and an error in
+ * the body of a PUT's 200, which the SDK would report as a successful write.
+ */
+final class S3HttpClient implements SdkHttpClient {
+  private final CompletableFuture<SdkHttpClient> client;
+  private final boolean discardsConnectionAfter412;
+
+  /**
+   * @param discardsConnectionAfter412 MinIO closes the connection after this status without
+   *     announcing it. Amazon S3 does not, and a new connection to it would cost a TLS handshake
+   *     after each lost race.
+   */
+  S3HttpClient(CompletableFuture<SdkHttpClient> client, boolean discardsConnectionAfter412) {
+    this.client = client;
+    this.discardsConnectionAfter412 = discardsConnectionAfter412;
+  }
+
+  @Override
+  public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+    ExecutableHttpRequest prepared = client.join().prepareRequest(request);
+    return new ExecutableHttpRequest() {
+      @Override
+      public HttpExecuteResponse call() throws IOException {
+        HttpExecuteResponse response = prepared.call();
+        if (discardsConnectionAfter412 && response.httpResponse().statusCode() == 412) {
+          prepared.abort();
+          return HttpExecuteResponse.builder().response(response.httpResponse()).build();
+        }
+        if (request.httpRequest().method() == SdkHttpMethod.PUT
+            && response.httpResponse().isSuccessful()
+            && hasContent(response)) {
+          prepared.abort();
+          throw new IOException(
+              "The successful response to a PUT has a body, which may report an error");
+        }
+        return response;
+      }
+
+      @Override
+      public void abort() {
+        prepared.abort();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    var unused = client.thenAccept(SdkHttpClient::close);
+  }
+
+  private static boolean hasContent(HttpExecuteResponse response) throws IOException {
+    return response.responseBody().isPresent() && response.responseBody().get().read() >= 0;
+  }
+}

@@ -1,0 +1,97 @@
+package io.tablelog.storage.s3;
+
+import io.tablelog.storage.ListPage;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectKeys;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Blocking listings under one root prefix, with retries. */
+final class S3Listings {
+  private final S3Transport transport;
+  private final String rootPrefix;
+
+  S3Listings(S3Transport transport, String rootPrefix) {
+    this.transport = transport;
+    this.rootPrefix = rootPrefix;
+  }
+
+  ListPage listObjects(String prefix, String startAfter) {
+    ListObjectsV2Request.Builder request = createRequest(ObjectKeys.validatePrefix(prefix));
+    if (!startAfter.isEmpty()) {
+      request.startAfter(rootPrefix + startAfter);
+    }
+    while (true) {
+      ListObjectsV2Response page = fetchNextPage(request);
+      List<ObjectInfo> objects = new ArrayList<>();
+      for (S3Object object : page.contents()) {
+        String key = object.key().substring(rootPrefix.length());
+        // Other tools mark directories with empty objects, whose keys are not valid here.
+        if (!key.isEmpty() && !key.endsWith("/")) {
+          objects.add(new ObjectInfo(key, object.size(), object.lastModified()));
+        }
+      }
+      if (!objects.isEmpty() || !page.isTruncated()) {
+        return new ListPage(objects, page.isTruncated());
+      }
+    }
+  }
+
+  List<String> listDirectories(String prefix) {
+    String directory = ObjectKeys.toDirectoryPrefix(prefix);
+    ListObjectsV2Request.Builder request = createRequest(directory).delimiter("/");
+    List<String> names = new ArrayList<>();
+    ListObjectsV2Response page;
+    do {
+      page = fetchNextPage(request);
+      for (CommonPrefix child : page.commonPrefixes()) {
+        names.add(
+            child
+                .prefix()
+                .substring(rootPrefix.length() + directory.length(), child.prefix().length() - 1));
+      }
+    } while (page.isTruncated());
+    names.sort(ObjectKeys.ORDER);
+    return names;
+  }
+
+  private ListObjectsV2Request.Builder createRequest(String prefix) {
+    return ListObjectsV2Request.builder()
+        .bucket(transport.getBucket())
+        .encodingType(EncodingType.URL)
+        .prefix(rootPrefix + prefix);
+  }
+
+  /** Fetches the page that {@code request} names, and points {@code request} at the next one. */
+  private ListObjectsV2Response fetchNextPage(ListObjectsV2Request.Builder request) {
+    ListObjectsV2Response page =
+        Retries.retryOperation(
+            () ->
+                transport.sendRequest(
+                    SdkHttpMethod.GET,
+                    rootPrefix,
+                    (client, overrides) ->
+                        requireComplete(
+                            client.listObjectsV2(
+                                request.overrideConfiguration(overrides).build()))));
+    request.continuationToken(page.nextContinuationToken());
+    return page;
+  }
+
+  /** The SDK reads an empty body, or a proxy's page, as a listing without objects. */
+  private static ListObjectsV2Response requireComplete(ListObjectsV2Response page)
+      throws IOException {
+    if (page.isTruncated() == null
+        || (page.isTruncated() && page.nextContinuationToken() == null)) {
+      throw new IOException("The response is not a complete listing");
+    }
+    return page;
+  }
+}

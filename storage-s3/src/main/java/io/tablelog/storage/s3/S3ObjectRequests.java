@@ -1,0 +1,181 @@
+package io.tablelog.storage.s3;
+
+import io.tablelog.storage.CreateResult;
+import io.tablelog.storage.StorageException;
+import io.tablelog.storage.StoredObject;
+import io.tablelog.storage.ThrottledException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Blocking single requests for objects in memory. Keys include the root prefix. */
+final class S3ObjectRequests {
+  private final S3Transport transport;
+  private volatile boolean bucketConfirmed;
+
+  S3ObjectRequests(S3Transport transport) {
+    this.transport = transport;
+  }
+
+  Optional<StoredObject> getObject(String key) {
+    return readObject(
+        key,
+        null,
+        body ->
+            new StoredObject(
+                body.readAllBytes(), body.response().lastModified(), body.response().eTag()));
+  }
+
+  Optional<byte[]> getRange(String key, long offset, int length) {
+    // HTTP cannot express an empty range.
+    String range = "bytes=" + offset + "-" + (offset + Math.max(length, 1) - 1);
+    try {
+      return readObject(
+          key,
+          range,
+          body -> {
+            byte[] bytes = body.readAllBytes();
+            // With status 200, the service ignored the range and sent the whole object.
+            int start =
+                body.response().sdkHttpResponse().statusCode() == 206
+                    ? 0
+                    : (int) Math.min(offset, bytes.length);
+            int count = Math.min(length, bytes.length - start);
+            return count == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, start + count);
+          });
+    } catch (StorageException e) {
+      if (e.getCause() instanceof S3Exception response && response.statusCode() == 416) {
+        return Optional.of(new byte[0]);
+      }
+      throw e;
+    }
+  }
+
+  Optional<HeadObjectResponse> headObject(String key) {
+    Optional<HeadObjectResponse> found =
+        transport.sendRequest(
+            SdkHttpMethod.HEAD,
+            key,
+            (client, overrides) -> {
+              try {
+                return Optional.of(
+                    client.headObject(
+                        request ->
+                            request
+                                .bucket(transport.getBucket())
+                                .key(key)
+                                .overrideConfiguration(overrides)));
+              } catch (NoSuchKeyException e) {
+                return Optional.empty();
+              }
+            });
+    if (found.isEmpty() && !bucketConfirmed) {
+      // A HEAD response has no error code, so one GET must show that its 404 refers to the key.
+      var unused = getRange(key, 0, 1);
+      bucketConfirmed = true;
+    }
+    return found;
+  }
+
+  CreateResult createIfAbsent(String key, byte[] bytes) {
+    try {
+      return sendPut(
+              key,
+              bytes,
+              request -> request.ifNoneMatch("*"),
+              response -> response.statusCode() == 412)
+          ? CreateResult.CREATED
+          : CreateResult.ALREADY_EXISTS;
+    } catch (StorageException e) {
+      if (e.isRetryable() && !(e instanceof ThrottledException)) {
+        return CreateResult.UNKNOWN;
+      }
+      throw e;
+    }
+  }
+
+  boolean replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    return sendPut(
+        key,
+        bytes,
+        request -> request.ifMatch(expectedEtag),
+        response -> response.statusCode() == 412 || S3Errors.isKeyAbsent(response));
+  }
+
+  void putObject(String key, byte[] bytes) {
+    var unused = sendPut(key, bytes, request -> {}, response -> false);
+  }
+
+  /** Consumes the content of an object. */
+  interface BodyReader<T> {
+    T readBody(ResponseInputStream<GetObjectResponse> body) throws IOException;
+  }
+
+  /** Reads an object, or its {@code range}. The result is empty if the key is absent. */
+  <T> Optional<T> readObject(String key, @Nullable String range, BodyReader<T> reader) {
+    return transport.sendRequest(
+        SdkHttpMethod.GET,
+        key,
+        (client, overrides) -> {
+          try (ResponseInputStream<GetObjectResponse> body =
+              client.getObject(
+                  request ->
+                      request
+                          .bucket(transport.getBucket())
+                          .key(key)
+                          .range(range)
+                          .overrideConfiguration(overrides))) {
+            return Optional.of(reader.readBody(body));
+          } catch (S3Exception response) {
+            if (S3Errors.isKeyAbsent(response)) {
+              return Optional.empty();
+            }
+            throw response;
+          }
+        });
+  }
+
+  /**
+   * Returns true if the object was written, and false for a response that {@code isRefusal}
+   * accepts.
+   */
+  private boolean sendPut(
+      String key,
+      byte[] bytes,
+      Consumer<PutObjectRequest.Builder> condition,
+      Predicate<S3Exception> isRefusal) {
+    PutObjectRequest.Builder request =
+        transport
+            .getWriteOptions()
+            .createPutRequest()
+            .bucket(transport.getBucket())
+            .key(key)
+            .applyMutation(condition);
+    return transport.sendRequest(
+        SdkHttpMethod.PUT,
+        key,
+        bytes.length,
+        (client, overrides) -> {
+          try {
+            client.putObject(
+                request.overrideConfiguration(overrides).build(), S3Transport.createBody(bytes));
+            return true;
+          } catch (S3Exception response) {
+            if (isRefusal.test(response)) {
+              return false;
+            }
+            throw response;
+          }
+        });
+  }
+}
