@@ -44,6 +44,7 @@ public final class AsyncCatalog {
   private final ClientSettings settings;
   private final LeaseManager leases;
   private final PartCache partCache;
+  private final PlanCache plans = new PlanCache();
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
   public AsyncCatalog(
@@ -281,7 +282,7 @@ public final class AsyncCatalog {
     PartStore parts =
         new PartStore(
             new PrefixedObjectStore(warehouse, target.table()), partCache, target.scheduler());
-    return new TableSession(target, service, parts, version, definitionVersion, definition);
+    return new TableSession(target, service, parts, plans, version, definitionVersion, definition);
   }
 
   private AsyncTable createHandle(TableSession session) {

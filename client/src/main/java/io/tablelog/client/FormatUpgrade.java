@@ -5,14 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
@@ -55,19 +53,19 @@ final class FormatUpgrade {
                 head ->
                     session
                         .readPage(
-                            head.getVersion(),
-                            BoundPredicate.ALWAYS_TRUE,
-                            StatisticsSelection.ALL,
-                            resumeToken,
+                            TableSession.selectFiles(
+                                    head.getVersion(),
+                                    BoundPredicate.ALWAYS_TRUE,
+                                    StatisticsSelection.ALL)
+                                .setResumeToken(resumeToken),
                             RequestContext.NONE)
                         .thenCompose(page -> numberPage(head, page))),
         CommitConflictException.class,
         conflict -> completedFuture(true));
   }
 
-  private CompletableFuture<Boolean> numberPage(Snapshot head, ReadResponse page) {
-    List<DataFile> files =
-        FileList.fromBytes(page.getFiles()).stream().filter(file -> !file.hasLineage()).toList();
+  private CompletableFuture<Boolean> numberPage(Snapshot head, PlanPage page) {
+    List<DataFile> files = page.files().stream().filter(file -> !file.hasLineage()).toList();
     CompletableFuture<Void> numbered =
         files.isEmpty()
             ? completedFuture(null)
@@ -76,7 +74,7 @@ final class FormatUpgrade {
                 .thenCompose(transaction -> commitNumbering(transaction, files));
     return numbered.thenApply(
         unused -> {
-          resumeToken = page.getResumeToken();
+          resumeToken = page.response().getResumeToken();
           return !resumeToken.isEmpty();
         });
   }

@@ -2,11 +2,9 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
@@ -134,13 +132,9 @@ public final class Snapshot {
     return Blocking.iteratePages(
         () ->
             session.readPage(
-                getVersion(), bound, statistics, ByteString.EMPTY, RequestContext.NONE),
-        page ->
-            page.getResumeToken().isEmpty()
-                ? null
-                : session.readPage(
-                    getVersion(), bound, statistics, page.getResumeToken(), RequestContext.NONE),
-        page -> FileList.fromBytes(page.getFiles()));
+                TableSession.selectFiles(getVersion(), bound, statistics), RequestContext.NONE),
+        page -> page.isLast() ? null : session.readPage(page.selectNextPage(), RequestContext.NONE),
+        PlanPage::files);
   }
 
   TableFormat getFormat() {

@@ -12,6 +12,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.StatisticsLookup;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.RequestContext;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -67,11 +68,13 @@ record StatisticsLoader(TableSession session, StatisticsSelection statistics, lo
     return Futures.repeatStep(
             () ->
                 session
-                    .sendRead(createRequest(files.subList(loaded.size(), files.size())))
+                    .readPage(
+                        createRequest(files.subList(loaded.size(), files.size())),
+                        RequestContext.NONE)
                     .thenApply(
                         page -> {
                           checkState(
-                              loaded.addAll(FileList.fromBytes(page.getFiles())),
+                              loaded.addAll(page.files()),
                               "Table %s answered a statistics lookup with no file",
                               session.getName());
                           return loaded.size() < files.size();

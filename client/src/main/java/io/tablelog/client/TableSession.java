@@ -7,13 +7,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.index.ScanResult;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.lease.RefusalException;
 import io.tablelog.core.message.Accepted;
@@ -30,7 +30,6 @@ import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,12 +55,13 @@ final class TableSession {
 
   private record KnownDefinition(long version, TableDefinition definition) {}
 
-  private record Described(ReadResponse response, TableDefinition definition) {}
+  private record DescribedPage(PlanPage page, TableDefinition definition) {}
 
   private final LeaseTarget target;
   private final TableService service;
   private final HeadReadGate headReads;
   private final PartStore parts;
+  private final PlanCache plans;
   private final AtomicLong highestVersion;
 
   private final AtomicReference<KnownDefinition> known;
@@ -70,6 +70,7 @@ final class TableSession {
       LeaseTarget target,
       TableService service,
       PartStore parts,
+      PlanCache plans,
       long version,
       long definitionVersion,
       TableDefinition definition) {
@@ -77,6 +78,7 @@ final class TableSession {
     this.service = service;
     this.headReads = new HeadReadGate(target.scheduler());
     this.parts = parts;
+    this.plans = plans;
     this.highestVersion = new AtomicLong(version);
     this.known = new AtomicReference<>(new KnownDefinition(definitionVersion, definition));
   }
@@ -137,8 +139,16 @@ final class TableSession {
         : request.setStatistics(FieldList.newBuilder().addAllFieldIds(statistics.fieldIds()));
   }
 
+  /** Selects the first page of a scan of {@code version}. */
+  static ReadRequest.Builder selectFiles(
+      long version, BoundPredicate predicate, StatisticsSelection statistics) {
+    return selectStatistics(ReadRequest.newBuilder(), statistics)
+        .setVersion(version)
+        .setPredicate(predicate.toProto());
+  }
+
   CompletableFuture<ReadResponse> sendRead(ReadRequest.Builder request) {
-    return readWithDefinition(request, RequestContext.NONE).thenApply(Described::response);
+    return readPage(request, RequestContext.NONE).thenApply(PlanPage::response);
   }
 
   CompletableFuture<Snapshot> readSnapshot(ReadRequest.Builder request) {
@@ -151,7 +161,7 @@ final class TableSession {
     TableDefinition definition = TableDefinition.fromProto(head.getDefinition());
     recordVersion(head.getVersion());
     recordDefinition(head.getDefinitionVersion(), definition);
-    return createSnapshot(new Described(head, definition));
+    return createSnapshot(head, definition);
   }
 
   /** Binds to the known definition, and again if the version that is read has another. */
@@ -173,7 +183,7 @@ final class TableSession {
             described -> {
               Snapshot snapshot = createSnapshot(described);
               return snapshot.bindPredicate(predicate).equals(bound)
-                  ? collectPages(described.response(), bound, statistics, context)
+                  ? collectPages(described.page(), context)
                       .thenApply(files -> new ScanPlan(snapshot, files))
                   : planOn(snapshot, predicate, statistics, context);
             });
@@ -184,23 +194,12 @@ final class TableSession {
       BoundPredicate predicate,
       StatisticsSelection statistics,
       RequestContext context) {
-    return readPage(version, predicate, statistics, ByteString.EMPTY, context)
-        .thenCompose(page -> collectPages(page, predicate, statistics, context));
+    return readPage(selectFiles(version, predicate, statistics), context)
+        .thenCompose(page -> collectPages(page, context));
   }
 
-  CompletableFuture<ReadResponse> readPage(
-      long version,
-      BoundPredicate predicate,
-      StatisticsSelection statistics,
-      ByteString resumeToken,
-      RequestContext context) {
-    return readWithDefinition(
-            selectStatistics(ReadRequest.newBuilder(), statistics)
-                .setVersion(version)
-                .setPredicate(predicate.toProto())
-                .setResumeToken(resumeToken),
-            context)
-        .thenApply(Described::response);
+  CompletableFuture<PlanPage> readPage(ReadRequest.Builder request, RequestContext context) {
+    return readWithDefinition(request, context).thenApply(DescribedPage::page);
   }
 
   /** Fills in the table and the identity of the entry in {@code request}. */
@@ -263,7 +262,7 @@ final class TableSession {
         .thenApply(files -> new ScanPlan(snapshot, files));
   }
 
-  private CompletableFuture<Described> readWithDefinition(
+  private CompletableFuture<DescribedPage> readWithDefinition(
       ReadRequest.Builder builder, RequestContext context) {
     return isHeadRead(builder)
         ? headReads.startCall(() -> sendAttempt(builder, 0, context))
@@ -276,11 +275,12 @@ final class TableSession {
 
   /**
    * Repeats a head read after a concurrent call has delivered a newer version. Any later version is
-   * fresher than the discarded answer, so the head need not be confirmed again.
+   * fresher than the discarded answer, so the head need not be confirmed again. That answer is
+   * cached, so the repetition of a plan receives only the difference.
    */
-  private CompletableFuture<Described> repeatRead(
+  private CompletableFuture<DescribedPage> repeatRead(
       ReadRequest request, int repetitionNumber, RequestContext context) {
-    Supplier<CompletableFuture<Described>> read =
+    Supplier<CompletableFuture<DescribedPage>> read =
         () ->
             sendAttempt(
                 request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS),
@@ -291,7 +291,7 @@ final class TableSession {
         : read.get();
   }
 
-  private CompletableFuture<Described> sendAttempt(
+  private CompletableFuture<DescribedPage> sendAttempt(
       ReadRequest.Builder builder, int repetitionNumber, RequestContext context) {
     boolean selectsHead = isHeadRead(builder);
     KnownDefinition sent = getKnownDefinition();
@@ -303,9 +303,15 @@ final class TableSession {
             .build();
     boolean isStarted = repetitionNumber > 0 || !request.getResumeToken().isEmpty();
     return Failures.callTranslated(
-            () -> service.sendRequest(new TableRequest.SnapshotRead(request, isStarted), context))
+            () ->
+                plans.readPage(
+                    request,
+                    read ->
+                        service.sendRequest(
+                            new TableRequest.SnapshotRead(read, isStarted), context)))
         .thenCompose(
-            response -> {
+            page -> {
+              ReadResponse response = page.response();
               long version = response.getVersion();
               if (selectsHead) {
                 checkState(
@@ -320,11 +326,11 @@ final class TableSession {
               }
               checkIncarnation(response);
               if (response.getDefinitionVersion() == sent.version()) {
-                return completedFuture(new Described(response, sent.definition()));
+                return completedFuture(new DescribedPage(page, sent.definition()));
               }
               TableDefinition definition = TableDefinition.fromProto(response.getDefinition());
               recordDefinition(response.getDefinitionVersion(), definition);
-              return completedFuture(new Described(response, definition));
+              return completedFuture(new DescribedPage(page, definition));
             });
   }
 
@@ -344,41 +350,32 @@ final class TableSession {
         "Table %s was dropped after this handle was loaded".formatted(getName()));
   }
 
-  private Snapshot createSnapshot(Described described) {
-    // A snapshot may be kept for long, so it does not retain the page.
-    return new Snapshot(
-        this,
-        described.response().toBuilder().clearFiles().build(),
-        described.definition(),
-        StatisticsSelection.NONE,
-        predicate -> {});
+  private Snapshot createSnapshot(DescribedPage described) {
+    return createSnapshot(described.page().response(), described.definition());
   }
 
-  private CompletableFuture<List<DataFile>> collectPages(
-      ReadResponse first,
-      BoundPredicate predicate,
-      StatisticsSelection statistics,
-      RequestContext context) {
-    FileList firstFiles = FileList.fromBytes(first.getFiles());
-    if (first.getResumeToken().isEmpty()) {
-      return completedFuture(firstFiles);
+  private Snapshot createSnapshot(ReadResponse description, TableDefinition definition) {
+    return new Snapshot(this, description, definition, StatisticsSelection.NONE, predicate -> {});
+  }
+
+  private CompletableFuture<List<DataFile>> collectPages(PlanPage first, RequestContext context) {
+    if (first.isLast()) {
+      return completedFuture(first.files());
     }
-    List<DataFile> files = new ArrayList<>(firstFiles);
-    AtomicReference<ByteString> resumeToken = new AtomicReference<>(first.getResumeToken());
+    List<PlanPage> pages = new ArrayList<>(List.of(first));
     return Futures.repeatStep(
             () ->
-                readPage(
-                        first.getVersion(),
-                        predicate,
-                        statistics,
-                        requireNonNull(resumeToken.get()),
-                        context)
+                readPage(pages.get(pages.size() - 1).selectNextPage(), context)
                     .thenApply(
                         page -> {
-                          files.addAll(FileList.fromBytes(page.getFiles()));
-                          resumeToken.set(page.getResumeToken());
-                          return !page.getResumeToken().isEmpty();
+                          pages.add(page);
+                          return !page.isLast();
                         }))
-        .thenApply(unused -> Collections.unmodifiableList(files));
+        .thenApply(
+            unused -> {
+              ScanResult files = ScanResult.concatPages(Lists.transform(pages, PlanPage::files));
+              plans.putPlan(first, files);
+              return files;
+            });
   }
 }

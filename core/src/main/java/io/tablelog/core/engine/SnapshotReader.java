@@ -5,15 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
-import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.StatisticsResolver;
 import io.tablelog.core.head.VersionResolver;
-import io.tablelog.core.index.FilePage;
-import io.tablelog.core.index.ScanExecutor;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.log.TimeSearch;
@@ -32,22 +29,12 @@ import java.util.concurrent.Executor;
 
 /** Answers read requests. Reads never block commits. */
 final class SnapshotReader {
-  private static final int PAGE_BYTE_COUNT = 2 << 20;
 
   /** A fixed version never changes; this bounds only how late its expiry is noticed. */
   private static final Duration RETENTION_STALENESS = Duration.ofSeconds(10);
 
   /** Evaluating a larger predicate is a long computation, even on the files of one partition. */
   private static final int MAX_SHORT_PREDICATE_BYTE_COUNT = 8 << 10;
-
-  private record PageQuery(BoundPredicate predicate, ReadRequest request, ScanExecutor executor) {
-    CompletableFuture<FilePage> scanIndex(TableVersion version) {
-      StatisticsSelection statistics = selectStatistics(request, version.header().getFormat());
-      return version
-          .files()
-          .scanFiles(predicate, statistics, request.getResumeToken(), PAGE_BYTE_COUNT, executor);
-    }
-  }
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -170,6 +157,7 @@ final class SnapshotReader {
             .setIncarnation(header.getIncarnation())
             .setDefinitionVersion(header.getDefinitionVersion())
             .setFileCount(header.getFileCount())
+            .setFileDigest(header.getFileDigest())
             .setRowCount(header.getRowCount())
             .setDeletedRowCount(header.getDeletedRowCount())
             .setByteCount(header.getByteCount());
@@ -177,14 +165,7 @@ final class SnapshotReader {
         && header.getDefinitionVersion() != request.getKnownDefinitionVersion()) {
       response.setDefinition(header.getDefinition());
     }
-    return query.isEmpty()
-        ? completedFuture(response)
-        : query
-            .get()
-            .scanIndex(version)
-            .thenApply(
-                page ->
-                    response.setFiles(page.files().toBytes()).setResumeToken(page.resumeToken()));
+    return query.isEmpty() ? completedFuture(response) : query.get().addFiles(version, response);
   }
 
   private CompletableFuture<ReadResponse.Builder> answerStatisticsLookup(
@@ -196,18 +177,12 @@ final class SnapshotReader {
     return new StatisticsResolver(follower, versions)
         .loadStatistics(
             FileList.fromBytes(lookup.getFiles()),
-            selectStatistics(request, head.getHeader().getFormat()),
+            PageQuery.selectStatistics(request, head.getHeader().getFormat()),
             lookup.getVersion())
         .thenApply(
             files ->
-                response.setFiles(FileList.of(files).limitByteCount(PAGE_BYTE_COUNT).toBytes()));
-  }
-
-  /** In format version 1, a client needs all of a file's statistics to remove it. */
-  private static StatisticsSelection selectStatistics(ReadRequest request, TableFormat format) {
-    return request.hasStatistics() && format.getVersion() >= 2
-        ? StatisticsSelection.of(request.getStatistics().getFieldIdsList())
-        : StatisticsSelection.ALL;
+                response.setFiles(
+                    FileList.of(files).limitByteCount(PageQuery.PAGE_BYTE_COUNT).toBytes()));
   }
 
   private CompletableFuture<ReadResponse> addHeadFields(

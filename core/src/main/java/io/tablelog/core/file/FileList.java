@@ -7,6 +7,7 @@ import java.io.Serializable;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 
@@ -16,6 +17,7 @@ import java.util.RandomAccess;
  */
 public final class FileList extends AbstractList<DataFile> implements RandomAccess, Serializable {
   private static final long serialVersionUID = 1L;
+  private static final int OBJECT_OVERHEAD_BYTE_COUNT = 80;
 
   /** The list with no files. */
   public static final FileList EMPTY = new FileList(new byte[0], new int[1], 0, 0);
@@ -41,6 +43,17 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     Builder builder = new Builder(0);
     files.forEach(builder::addFile);
     return builder.build();
+  }
+
+  /** Copies the files of {@code lists} into one list. */
+  public static FileList concatLists(List<FileList> lists) {
+    int byteCount = 0;
+    for (FileList list : lists) {
+      byteCount += list.getEncodedByteCount();
+    }
+    Builder files = new Builder(byteCount);
+    lists.forEach(files::addAll);
+    return files.build();
   }
 
   /**
@@ -86,6 +99,11 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
   /** Returns the size of {@link #toBytes}. */
   public int getEncodedByteCount() {
     return offsets[firstIndex + size] - offsets[firstIndex];
+  }
+
+  /** Returns the heap memory that this list retains, unless it is a view of a larger one. */
+  public long getMemoryByteCount() {
+    return OBJECT_OVERHEAD_BYTE_COUNT + (long) Integer.BYTES * size + getEncodedByteCount();
   }
 
   /** Returns how many leading files fit in {@code maxByteCount} encoded bytes. */

@@ -27,8 +27,10 @@ public record StatisticsSelection(boolean includesAll, List<Integer> fieldIds) {
 
   /** Returns a selection that also includes {@code addedFieldIds}. */
   public StatisticsSelection withFields(Collection<Integer> addedFieldIds) {
-    return new StatisticsSelection(
-        includesAll, ImmutableList.copyOf(Iterables.concat(fieldIds, addedFieldIds)));
+    return addedFieldIds.isEmpty()
+        ? this
+        : new StatisticsSelection(
+            includesAll, ImmutableList.copyOf(Iterables.concat(fieldIds, addedFieldIds)));
   }
 
   /** Returns whether {@code file} may have been added with selected statistics that it omits. */

@@ -18,9 +18,11 @@ import io.tablelog.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The live files at one version: a checkpoint's parts, which load lazily through the {@link
@@ -34,20 +36,26 @@ public final class FileIndex {
   private final Base base;
   private final Sources sources;
   private final long lastVersion;
+  private final long digest;
 
   /** The checkpoint or the drop that the tail follows. */
-  private record Base(long version, long mergeCredit) {}
+  private record Base(long version, long mergeCredit, ChangeHistory history) {
+    static Base startEmpty(long version) {
+      return new Base(version, 0, ChangeHistory.startAfter(version));
+    }
+  }
 
-  private FileIndex(PartStore store, Base base, Sources sources, long lastVersion) {
+  private FileIndex(PartStore store, Base base, Sources sources, long lastVersion, long digest) {
     this.store = store;
     this.base = base;
     this.sources = sources;
     this.lastVersion = lastVersion;
+    this.digest = digest;
   }
 
   /** Returns the index of version 0. */
   public static FileIndex createEmpty(PartStore store) {
-    return new FileIndex(store, new Base(0, 0), Sources.EMPTY, 0);
+    return new FileIndex(store, Base.startEmpty(0), Sources.EMPTY, 0, 0);
   }
 
   /** Returns a checkpoint's index, without I/O. */
@@ -72,16 +80,20 @@ public final class FileIndex {
         version > lastVersion, "version=%s is not after version %s", version, lastVersion);
     List<Integer> fieldIds =
         sources.isEmpty() ? findPartitionFieldIds(added) : sources.partitionFieldIds();
-    Tail tail = sources.tail().appendChange(version, added, removed);
+    Tail tail = sources.tail().appendChange(new FileChange(version, digest, added, removed));
     return new FileIndex(
-        store, base, new Sources(sources.checkpointParts(), tail, fieldIds), version);
+        store,
+        base,
+        new Sources(sources.checkpointParts(), tail, fieldIds),
+        version,
+        digest + added.getDigest() - removed.getDigest());
   }
 
   /**
    * Returns the index after a drop at {@code version}. Later files may be partitioned otherwise.
    */
   public FileIndex clearFiles(long version) {
-    return new FileIndex(store, new Base(version, 0), Sources.EMPTY, version);
+    return new FileIndex(store, Base.startEmpty(version), Sources.EMPTY, version, 0);
   }
 
   /**
@@ -123,6 +135,30 @@ public final class FileIndex {
                     maxByteCount,
                     executor)
                 .readPage());
+  }
+
+  /**
+   * Returns what turns the result of {@link #scanFiles} at {@code baseVersion} into this index's.
+   * It reads no storage, and yields empty if the changes are many or are no longer in memory.
+   *
+   * @param baseVersion at most the version that this index represents
+   * @param baseDigest the digest of all files at {@code baseVersion}. If it is not, the caller has
+   *     read another table, and the result is empty.
+   */
+  public CompletableFuture<Optional<FileDelta>> scanDelta(
+      BoundPredicate predicate,
+      StatisticsSelection statistics,
+      long baseVersion,
+      long baseDigest,
+      ScanExecutor executor) {
+    return base.history()
+        .findIndexes(baseVersion, sources.tail())
+        .filter(indexes -> findDigest(indexes, baseVersion) == baseDigest)
+        .map(
+            indexes ->
+                new DeltaScan(predicate, statistics, sources.partitionFieldIds(), store, executor)
+                    .scanChanges(indexes, baseVersion))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** Returns those of {@code files} that are no copy of a live file, sorted and distinct. */
@@ -208,16 +244,26 @@ public final class FileIndex {
         manifest.getPartsCount() == 0
             ? sources.partitionFieldIds()
             : findPartitionFieldIds(manifest.getParts(0));
+    // An index that has applied no entry is being opened, and takes its files from the manifest.
+    boolean isOpening = lastVersion == 0;
+    ChangeHistory history =
+        isOpening
+            ? ChangeHistory.startAfter(version)
+            : base.history().appendChanges(sources.tail().listThrough(version), nextStore);
     return new FileIndex(
         nextStore,
-        new Base(version, manifest.getMergeCredit()),
+        new Base(version, manifest.getMergeCredit(), history),
         new Sources(PartSet.fromManifest(manifest), tail, fieldIds),
-        Math.max(lastVersion, version));
+        Math.max(lastVersion, version),
+        isOpening ? manifest.getDigest() : digest);
   }
 
-  /** Returns the keys of the checkpoint's parts, and of the staged parts of later entries. */
+  /** Returns the cache keys of the checkpoint's parts, of later staged parts and of the history. */
   public List<String> listReferencedKeys() {
-    return sources.listStoredParts().stream().map(part -> part.getReference().getKey()).toList();
+    return Stream.concat(
+            sources.listStoredParts().stream().map(part -> part.getReference().getKey()),
+            base.history().intervals().stream().map(ChangeHistory.Interval::key))
+        .toList();
   }
 
   static long sumDigests(List<PartReference> parts) {
@@ -226,6 +272,13 @@ public final class FileIndex {
       digest += part.getFiles().getDigest();
     }
     return digest;
+  }
+
+  /** Returns the digest at {@code version}, given the {@code indexes} of all later changes. */
+  private long findDigest(List<ChangeIndex> indexes, long version) {
+    return indexes.isEmpty()
+        ? digest
+        : indexes.get(0).getChanges().get(indexes.get(0).countThrough(version)).priorDigest();
   }
 
   private List<StoredPart> findReplacementParts(FileIndexManifest manifest) {

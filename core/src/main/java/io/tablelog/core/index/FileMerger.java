@@ -18,6 +18,10 @@ final class FileMerger {
       this(slices, isRemoval, slices.stream().mapToInt(FileList::size).sum());
     }
 
+    static Input wrapList(FileList sorted, boolean isRemoval) {
+      return new Input(sorted.isEmpty() ? List.of() : List.of(sorted), isRemoval, sorted.size());
+    }
+
     long getEncodedByteCount() {
       long byteCount = 0;
       for (FileList slice : slices) {

@@ -47,12 +47,19 @@ final class FileSelector {
     this.store = store;
     this.priority = priority;
     this.executor = executor;
-    List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
-    fieldIds.removeAll(partitionFieldIds);
+    List<Integer> fieldIds = listFilteredFieldIds(predicate, partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
-    this.statistics = readsStatistics ? statistics.withFields(fieldIds) : statistics;
+    this.statistics = statistics.withFields(fieldIds);
     this.predicate = readsStatistics ? moveStatisticsFirst(predicate, fieldIds) : predicate;
     boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
+  }
+
+  /** Returns the fields whose statistics {@code predicate} reads. */
+  static List<Integer> listFilteredFieldIds(
+      BoundPredicate predicate, List<Integer> partitionFieldIds) {
+    List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
+    fieldIds.removeAll(partitionFieldIds);
+    return fieldIds;
   }
 
   /** Returns the statistics that the selected files have, which include those of the predicate. */

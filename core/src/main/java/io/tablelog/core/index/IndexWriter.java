@@ -75,8 +75,7 @@ final class IndexWriter {
 
   private CompletableFuture<Boolean> writePage(FilePage page, int tier) {
     rewritePosition = page.resumeToken().toByteArray();
-    FileMerger.Input files =
-        new FileMerger.Input(page.files().isEmpty() ? List.of() : List.of(page.files()), false);
+    FileMerger.Input files = FileMerger.Input.wrapList(page.files(), false);
     List<FilePart> run = PartBuilder.mergeInputs(List.of(files), layout, store);
     return PartCodec.writeParts(run, MergeJob.chooseTier(run, tier, store), layout, writer)
         .thenApply(

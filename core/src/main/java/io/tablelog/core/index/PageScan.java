@@ -164,7 +164,7 @@ final class PageScan {
         () -> {
           boolean hasCapacity = RemovalFilter.mergeLiveFiles(inputs, this::addFiles);
           // Slices would keep the blocks of evicted parts reachable until the page is complete.
-          windowFiles.add(concatFiles(slices));
+          windowFiles.add(FileList.concatLists(slices));
           slices.clear();
           return hasCapacity && !pendingParts.isEmpty();
         });
@@ -183,17 +183,8 @@ final class PageScan {
 
   private FilePage buildPage() {
     return new FilePage(
-        windowFiles.size() == 1 ? windowFiles.get(0) : concatFiles(windowFiles), resumeToken);
-  }
-
-  private static FileList concatFiles(List<FileList> lists) {
-    int totalByteCount = 0;
-    for (FileList list : lists) {
-      totalByteCount += list.getEncodedByteCount();
-    }
-    FileList.Builder files = new FileList.Builder(totalByteCount);
-    lists.forEach(files::addAll);
-    return files.build();
+        windowFiles.size() == 1 ? windowFiles.get(0) : FileList.concatLists(windowFiles),
+        resumeToken);
   }
 
   private static List<KeyRange> clipRanges(List<KeyRange> ranges, KeyRange window) {

@@ -15,8 +15,6 @@ import java.util.List;
 final class SortedFiles {
   static final SortedFiles EMPTY = new SortedFiles(List.of());
 
-  private static final int BLOCK_OVERHEAD_BYTE_COUNT = 80;
-
   private final List<FileList> blocks;
   private final int[] startIndexes;
   private final int byteCount;
@@ -63,11 +61,9 @@ final class SortedFiles {
   }
 
   long getMemoryByteCount() {
-    return byteCount
+    return blocks.stream().mapToLong(FileList::getMemoryByteCount).sum()
         + keySamples.getMemoryByteCount()
-        + statistics.columns().stream().mapToLong(StatisticsColumn::getMemoryByteCount).sum()
-        + (long) Integer.BYTES * getFileCount()
-        + (long) BLOCK_OVERHEAD_BYTE_COUNT * blocks.size();
+        + statistics.columns().stream().mapToLong(StatisticsColumn::getMemoryByteCount).sum();
   }
 
   long computeDigest() {

@@ -114,6 +114,12 @@ final class StoredPart implements Source {
             column -> ColumnarPartCodec.isColumnCached(reference, column, store));
   }
 
+  /** Returns the change that a staged part makes, or null if the part is not cached. */
+  @Nullable FilePart findCachedFiles(PartStore store) {
+    FilePart files = findStoredFiles(store);
+    return files != null && isNegated ? files.negateFiles() : files;
+  }
+
   /** Returns the field ids of the statistics columns that are cached. */
   List<Integer> listResidentFieldIds(PartStore store) {
     FilePart body = findStoredFiles(store);

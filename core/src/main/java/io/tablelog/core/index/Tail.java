@@ -1,7 +1,5 @@
 package io.tablelog.core.index;
 
-import io.tablelog.core.format.FileSet;
-import io.tablelog.core.index.TailSegment.Change;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,28 +33,37 @@ final class Tail {
     return stagedParts;
   }
 
-  Tail appendChange(long version, FileSet added, FileSet removed) {
-    Change change = new Change(version, added.getInlineFiles(), removed.getInlineFiles());
-    List<TailSegment> nextSegments = change.getByteCount() == 0 ? segments : appendChange(change);
-    if (added.getPartsCount() + removed.getPartsCount() == 0) {
-      return new Tail(nextSegments, stagedVersions, stagedParts);
+  Tail appendChange(FileChange change) {
+    if (!change.isStaged()) {
+      return change.getInlineByteCount() == 0
+          ? this
+          : new Tail(extendSegments(change), stagedVersions, stagedParts);
     }
     List<StoredPart> parts = new ArrayList<>(stagedParts.getParts());
-    added.getPartsList().forEach(part -> parts.add(new StoredPart(part, false)));
-    removed.getPartsList().forEach(part -> parts.add(new StoredPart(part, true)));
+    change.added().getPartsList().forEach(part -> parts.add(new StoredPart(part, false)));
+    change.removed().getPartsList().forEach(part -> parts.add(new StoredPart(part, true)));
     List<Long> versions = new ArrayList<>(stagedVersions);
     while (versions.size() < parts.size()) {
-      versions.add(version);
+      versions.add(change.version());
     }
-    return new Tail(nextSegments, versions, new PartSet(parts));
+    return new Tail(extendSegments(change), versions, new PartSet(parts));
+  }
+
+  /** Returns the changes that {@link #dropThrough} drops. */
+  List<FileChange> listThrough(long version) {
+    List<FileChange> changes = new ArrayList<>();
+    for (TailSegment segment : segments) {
+      changes.addAll(segment.getChanges().subList(0, segment.getIndex().countThrough(version)));
+    }
+    return changes;
   }
 
   /** Returns the changes after {@code version}. */
   Tail dropThrough(long version) {
     List<TailSegment> remaining = new ArrayList<>();
     for (TailSegment segment : segments) {
-      List<Change> changes = segment.getChanges();
-      int first = Search.findFirst(0, changes.size(), i -> changes.get(i).version() > version);
+      List<FileChange> changes = segment.getChanges();
+      int first = segment.getIndex().countThrough(version);
       if (first == 0) {
         remaining.add(segment);
       } else if (first < changes.size()) {
@@ -71,7 +78,7 @@ final class Tail {
         new PartSet(stagedParts.getParts().subList(first, count)));
   }
 
-  private List<TailSegment> appendChange(Change change) {
+  private List<TailSegment> extendSegments(FileChange change) {
     List<TailSegment> next = new ArrayList<>(segments.size() + 1);
     next.addAll(segments);
     next.add(new TailSegment(List.of(change)));
@@ -80,7 +87,7 @@ final class Tail {
       if (!shouldCombine(group)) {
         break;
       }
-      List<Change> changes = new ArrayList<>();
+      List<FileChange> changes = new ArrayList<>();
       group.forEach(segment -> changes.addAll(segment.getChanges()));
       group.clear();
       next.add(new TailSegment(changes));

@@ -1,6 +1,5 @@
 package io.tablelog.core.index;
 
-import com.google.protobuf.ByteString;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
@@ -13,41 +12,35 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** The inline files of consecutive entries. They are sorted when first read, not when applied. */
 final class TailSegment implements Source {
-  /** The encoded, inline files of one entry. */
-  record Change(long version, ByteString added, ByteString removed) {
-    int getByteCount() {
-      return added.size() + removed.size();
-    }
-  }
 
   private static final int MAX_INLINE_SORT_BYTE_COUNT = 256 << 10;
 
-  private final List<Change> changes;
-  private final long byteCount;
+  private final ChangeIndex index;
   private final AtomicReference<CompletableFuture<FilePart>> files = new AtomicReference<>();
 
   /** Wraps {@code changes}, which are in version order and not empty. */
-  TailSegment(List<Change> changes) {
-    this.changes = changes;
-    long total = 0;
-    for (Change change : changes) {
-      total += change.getByteCount();
-    }
-    byteCount = total;
+  TailSegment(List<FileChange> changes) {
+    index = new ChangeIndex(changes);
   }
 
-  List<Change> getChanges() {
-    return changes;
+  ChangeIndex getIndex() {
+    return index;
+  }
+
+  List<FileChange> getChanges() {
+    return index.getChanges();
   }
 
   @Override
   public long getByteCount() {
-    return byteCount;
+    return index.getByteCount();
   }
 
   @Override
   public long getRemovedByteCount() {
-    return changes.stream().mapToLong(change -> change.removed().size()).sum();
+    return getChanges().stream()
+        .mapToLong(change -> change.removed().getInlineFiles().size())
+        .sum();
   }
 
   @Override
@@ -67,7 +60,7 @@ final class TailSegment implements Source {
         start.thenCompose(
             unused ->
                 Work.computeUrgently(
-                    store, byteCount > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
+                    store, getByteCount() > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
     if (!files.compareAndSet(null, created)) {
       return loadFiles(statistics, store, priority);
     }
@@ -78,9 +71,9 @@ final class TailSegment implements Source {
   private FilePart sortChanges(PartStore store) {
     List<DataFile> added = new ArrayList<>();
     List<DataFile> removed = new ArrayList<>();
-    for (Change change : changes) {
-      added.addAll(FileList.wrapTrusted(change.added().toByteArray()));
-      removed.addAll(FileList.wrapTrusted(change.removed().toByteArray()));
+    for (FileChange change : getChanges()) {
+      added.addAll(FileList.wrapTrusted(change.added().getInlineFiles().toByteArray()));
+      removed.addAll(FileList.wrapTrusted(change.removed().getInlineFiles().toByteArray()));
     }
     List<FileMerger.Input> inputs =
         List.of(PartBuilder.sortFiles(added, false), PartBuilder.sortFiles(removed, true));

@@ -28,7 +28,8 @@ public final class CacheEntry<T extends Cacheable> {
     return value;
   }
 
-  long getByteCount() {
+  /** Returns the memory that the value is charged. */
+  public long getByteCount() {
     return byteCount;
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.core.part;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.runtime.Futures;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -88,20 +89,24 @@ public final class PartCache {
     return entry == null ? null : entry.findValue();
   }
 
-  synchronized void putValue(Key key, Cacheable value) {
+  /** Returns the new entry, which is already evicted if {@code value} exceeds the limit. */
+  @CanIgnoreReturnValue
+  synchronized <T extends Cacheable> CacheEntry<T> putValue(Key key, T value) {
     evictEntry(key);
     long byteCount = value.getMemoryByteCount() + ENTRY_OVERHEAD_BYTE_COUNT;
+    CacheEntry<T> entry = new CacheEntry<>(value, byteCount);
     if (byteCount > maxByteCount) {
-      return;
+      entry.clearValue();
+      return entry;
     }
     while (getByteCount() + byteCount > maxByteCount) {
       boolean evictsSummary =
           partQueue.getByteCount() == 0 || summaryQueue.getByteCount() > getMaxSummaryByteCount();
       evictEntry((evictsSummary ? summaryQueue : partQueue).chooseVictim());
     }
-    CacheEntry<?> entry = new CacheEntry<>(value, byteCount);
     entries.put(key, entry);
     getQueue(key).addEntry(key, entry);
+    return entry;
   }
 
   void evictIf(BiPredicate<Key, CacheEntry<?>> condition) {

@@ -36,6 +36,7 @@ public final class PartStore {
   private static final int MAX_BYTE_COUNT = 1 << 30;
   private static final int MAX_INLINE_CHECKSUM_BYTE_COUNT = 256 << 10;
 
+  private static final Variant<Cacheable> UNSTORED = new Variant<>("unstored", Cacheable.class);
   static final String SPILL_PREFIX = "spill/";
 
   private final ObjectStore objectStore;
@@ -175,6 +176,11 @@ public final class PartStore {
   /** Caches a value of a part that this process has written. */
   public <T extends Cacheable> void putCached(PartReference part, Variant<T> variant, T value) {
     cache.putValue(createKey(part, variant), value);
+  }
+
+  /** Caches a value that no part holds, so that only the returned entry can find it. */
+  public <T extends Cacheable> CacheEntry<T> putUnstored(String key, T value) {
+    return cache.putValue(new PartCache.Key(tableLocation, key, 0, UNSTORED), value);
   }
 
   /** Frees a cached value, if there is one. */

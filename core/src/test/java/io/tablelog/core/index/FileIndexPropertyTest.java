@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,6 +34,16 @@ class FileIndexPropertyTest {
   private FileIndex replayedIndex;
   private FileIndexManifest pendingManifest;
   private long version;
+  private long dropVersion;
+  private boolean hasSmallCache;
+  private final List<EarlierScan> earlierScans = new ArrayList<>();
+
+  private record EarlierScan(
+      BoundPredicate predicate,
+      StatisticsSelection selection,
+      long version,
+      long digest,
+      ScanResult files) {}
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("tablelog.index.seeds", 16));
@@ -43,8 +54,8 @@ class FileIndexPropertyTest {
   void hasTheSameFilesAsASet(int seed) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     generator = new RandomFiles(random);
-    fixture =
-        new IndexFixture(random.nextInt(4) == 0 ? 50_000 : 64 << 20, 512 << random.nextInt(6));
+    hasSmallCache = random.nextInt(4) == 0;
+    fixture = new IndexFixture(hasSmallCache ? 50_000 : 64 << 20, 512 << random.nextInt(6));
     index = FileIndex.createEmpty(fixture.store);
     replayedIndex = index;
     int upgradeStep = random.nextInt(400) - 100;
@@ -57,6 +68,7 @@ class FileIndexPropertyTest {
         advanceCheckpoint();
       } else if (action < 60) {
         checkFiles(List.of(index, replayedIndex));
+        checkDeltas();
       } else {
         commitChange();
       }
@@ -102,7 +114,8 @@ class FileIndexPropertyTest {
   }
 
   private void dropTable() {
-    index = index.clearFiles(++version);
+    dropVersion = ++version;
+    index = index.clearFiles(version);
     replayedIndex = replayedIndex.clearFiles(version);
     liveFiles.clear();
     removedFiles.clear();
@@ -127,6 +140,49 @@ class FileIndexPropertyTest {
     }
     assertThat(pendingManifest.getDigest()).isEqualTo(FileList.of(liveFiles).getDigest());
     checkFiles(List.of(FileIndex.openIndex(fixture.createStore(1 << 20), pendingManifest), index));
+  }
+
+  /** Repeats each earlier scan through its delta, and advances half of them to this version. */
+  private void checkDeltas() {
+    long digest = FileList.of(liveFiles).getDigest();
+    earlierScans.replaceAll(
+        scan -> {
+          ScanResult files = repeatScan(scan);
+          return random.nextBoolean()
+              ? scan
+              : new EarlierScan(scan.predicate(), scan.selection(), version, digest, files);
+        });
+    if (earlierScans.size() == 4) {
+      earlierScans.remove(random.nextInt(4));
+    }
+    BoundPredicate predicate =
+        random.nextInt(4) == 0 ? BoundPredicate.ALWAYS_TRUE : generator.drawPredicate(2);
+    StatisticsSelection selection = drawSelection();
+    earlierScans.add(
+        new EarlierScan(predicate, selection, version, digest, scanAll(predicate, selection)));
+    assertThat(index.scanDelta(predicate, selection, version, digest + 1, Runnable::run).join())
+        .as("the delta from the version of another table")
+        .isEmpty();
+  }
+
+  private ScanResult repeatScan(EarlierScan scan) {
+    ScanResult expected = scanAll(scan.predicate(), scan.selection());
+    Optional<FileDelta> delta =
+        index
+            .scanDelta(
+                scan.predicate(), scan.selection(), scan.version(), scan.digest(), Runnable::run)
+            .join();
+    if (!hasSmallCache) {
+      assertThat(delta.isPresent()).isEqualTo(scan.version() >= dropVersion);
+    }
+    ScanResult actual = delta.map(scan.files()::applyDelta).orElse(expected);
+    assertThat(actual).usingElementComparator(DataFile::compareEncodings).isEqualTo(expected);
+    return actual;
+  }
+
+  private ScanResult scanAll(BoundPredicate predicate, StatisticsSelection selection) {
+    return ScanResult.fromPage(
+        FileList.of(IndexFixture.scanFiles(List.of(index), predicate, selection, 1 << 20)));
   }
 
   private void checkFiles(List<FileIndex> indexes) {

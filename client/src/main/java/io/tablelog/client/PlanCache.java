@@ -1,0 +1,120 @@
+package io.tablelog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.index.FileDelta;
+import io.tablelog.core.index.ScanResult;
+import io.tablelog.core.message.PlanBase;
+import io.tablelog.core.message.PlanDelta;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest results of a catalog's recent plans, so that a repeated plan receives only what has
+ * changed. No plan is answered from here alone: the responder always chooses the version.
+ * Thread-safe.
+ */
+final class PlanCache {
+  private static final long MAX_BYTE_COUNT = 64 << 20;
+  private static final int HEAP_BYTES_PER_CACHED_BYTE = 32;
+
+  /** An estimate of the heap that an entry takes besides its files. */
+  private static final int BYTES_PER_ENTRY = 400;
+
+  /** Holds encodings, because messages compute their hashes by reflection. */
+  private record Key(String table, ByteString predicate, Optional<ByteString> statistics) {
+    static Key fromRequest(ReadRequest request) {
+      return new Key(
+          request.getTable(),
+          request.getPredicate().toByteString(),
+          request.hasStatistics()
+              ? Optional.of(request.getStatistics().toByteString())
+              : Optional.empty());
+    }
+  }
+
+  private record CachedPlan(PlanBase base, ScanResult files) {}
+
+  private final Cache<Key, CachedPlan> plans;
+
+  PlanCache() {
+    this(Math.min(MAX_BYTE_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHED_BYTE));
+  }
+
+  PlanCache(long maxByteCount) {
+    // With several segments, the largest plan would be a fraction of the limit.
+    plans =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(maxByteCount)
+            .weigher(PlanCache::estimateByteCount)
+            .build();
+  }
+
+  /**
+   * Sends {@code request} through {@code sendRead}. If it starts a plan that is cached, the page
+   * may have all files of that plan.
+   */
+  CompletableFuture<PlanPage> readPage(
+      ReadRequest request, Function<ReadRequest, CompletableFuture<ReadResponse>> sendRead) {
+    if (!request.hasPredicate() || !request.getResumeToken().isEmpty()) {
+      return sendRead.apply(request).thenApply(response -> decodePage(request, response, null));
+    }
+    CachedPlan cached = plans.getIfPresent(Key.fromRequest(request));
+    return sendRead
+        .apply(cached == null ? request : request.toBuilder().setBase(cached.base()).build())
+        .thenApply(
+            response -> {
+              PlanPage page = decodePage(request, response, cached);
+              if (page.isLast()) {
+                putPlan(page, page.files());
+              }
+              return page;
+            });
+  }
+
+  /**
+   * Keeps {@code files}, which are those of all pages of the plan that starts with {@code first}.
+   */
+  void putPlan(PlanPage first, ScanResult files) {
+    ReadResponse response = first.response();
+    if (response.hasFileDigest()) {
+      PlanBase base =
+          PlanBase.newBuilder()
+              .setVersion(response.getVersion())
+              .setFileDigest(response.getFileDigest())
+              .setFileCount(files.size())
+              .build();
+      plans.put(Key.fromRequest(first.request()), new CachedPlan(base, files));
+    }
+  }
+
+  private static PlanPage decodePage(
+      ReadRequest request, ReadResponse response, @Nullable CachedPlan cached) {
+    PlanDelta delta = response.getDelta();
+    ScanResult files =
+        response.hasDelta()
+            ? requireNonNull(cached, "The response has a delta, but the request has no base")
+                .files()
+                .applyDelta(
+                    new FileDelta(
+                        FileList.fromBytes(delta.getAddedFiles()),
+                        FileList.fromBytes(delta.getRemovedFiles())))
+            : ScanResult.fromPage(FileList.fromBytes(response.getFiles()));
+    return new PlanPage(request, response.toBuilder().clearFiles().clearDelta().build(), files);
+  }
+
+  private static int estimateByteCount(Key key, CachedPlan plan) {
+    return Ints.saturatedCast(
+        plan.files().getMemoryByteCount() + key.predicate().size() + BYTES_PER_ENTRY);
+  }
+}
