@@ -29,6 +29,13 @@ public record RowDigest(long rowCount, long hashSum, long wrongPayloadCount) {
     return new RowDigest(sums.getLong(0), sums.getLong(1), sums.getLong(2));
   }
 
+  RowDigest addDigest(RowDigest other) {
+    return new RowDigest(
+        rowCount + other.rowCount,
+        hashSum + other.hashSum,
+        wrongPayloadCount + other.wrongPayloadCount);
+  }
+
   RowDigest addRow(long userId, int day, long revision, long seed) {
     long keyHash = XXH64.hashInt(day, XXH64.hashLong(userId, SPARK_HASH_SEED));
     long hash = XXH64.hashLong(seed, XXH64.hashLong(revision, keyHash));

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** Applies batches to the loaded table one at a time, in memory. It stores only changed users. */
 public final class SerialExecution {
@@ -50,15 +51,20 @@ public final class SerialExecution {
 
   /** Returns the digest that the table must have. */
   public RowDigest computeDigest() {
+    return IntStream.range(0, settings.dayCount())
+        .parallel()
+        .mapToObj(this::computeDayDigest)
+        .reduce(RowDigest.EMPTY, RowDigest::addDigest);
+  }
+
+  private RowDigest computeDayDigest(int day) {
     RowDigest digest = RowDigest.EMPTY;
-    for (int day = 0; day < settings.dayCount(); day++) {
-      RowRange keys = RowRange.ofLoadedDay(settings, day);
-      for (int keyIndex = 0; keyIndex < settings.getKeysPerDay(); keyIndex++) {
-        long userId = keys.getUserId(keyIndex);
-        List<UserRow> changedRows = rowsByUserId.get(userId);
-        for (UserRow row : changedRows != null ? changedRows : getLoadedRows(day, keyIndex)) {
-          digest = digest.addRow(userId, day, row.revision(), row.seed());
-        }
+    RowRange keys = RowRange.ofLoadedDay(settings, day);
+    for (int keyIndex = 0; keyIndex < settings.getKeysPerDay(); keyIndex++) {
+      long userId = keys.getUserId(keyIndex);
+      List<UserRow> changedRows = rowsByUserId.get(userId);
+      for (UserRow row : changedRows != null ? changedRows : getLoadedRows(day, keyIndex)) {
+        digest = digest.addRow(userId, day, row.revision(), row.seed());
       }
     }
     return digest;
