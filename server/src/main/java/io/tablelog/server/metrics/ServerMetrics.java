@@ -83,7 +83,7 @@ public final class ServerMetrics {
           .labelNames("outcome")
           .withoutExemplars()
           .classicOnly()
-          .classicUpperBounds(0.05, 0.1, 0.125, 0.15, 0.175, 0.2, 0.25, 0.3, 0.4, 0.6, 1.2, 10)
+          .classicLinearUpperBounds(0.025, 0.025, 24)
           .register(registry);
   private final HoldTimer holdTimer;
 

@@ -48,6 +48,11 @@ public final class EngineBench implements Callable<Integer> {
   @Option(names = "--statements", description = "Time single statements and scans on idle tables.")
   private boolean timesStatements;
 
+  @Option(
+      names = "--long-merge",
+      description = "Run one merge for most of --seconds, with faults and blind reruns.")
+  private boolean runsLongMerge;
+
   @Option(names = "--local-disk", description = "With --statements, use directories as warehouses.")
   private boolean usesLocalDisk;
 
@@ -155,6 +160,11 @@ public final class EngineBench implements Callable<Integer> {
     Deployment deployment = cluster.toDeployment(directory);
     if (timesStatements) {
       return compareStatements(deployment, settings);
+    }
+    if (runsLongMerge) {
+      LongMergeReport report = new LongMergeScenario(archive, deployment, settings).runScenario();
+      printReport(report);
+      return report.valid();
     }
     TableFormat format = createFormat(formatNames.get(0), deployment);
     try (MachineGroup machines = new MachineGroup(deployment, machineIndex, machineCount)) {

@@ -14,8 +14,14 @@ public final class HistoryCheck {
   /** Returns a message for each lost or doubled batch, and one if the rows are wrong. */
   public static List<String> findViolations(
       Settings settings, List<Sample> samples, List<Commit> history, RowDigest digest) {
+    return findViolations(settings, settings.listJobs(), samples, history, digest);
+  }
+
+  /** Like the other form, for a run of {@code jobs}. */
+  public static List<String> findViolations(
+      Settings settings, List<Job> jobs, List<Sample> samples, List<Commit> history, RowDigest digest) {
     List<String> violations = new ArrayList<>();
-    for (Job job : settings.listJobs()) {
+    for (Job job : jobs) {
       String name = job.getName();
       List<Sample> calls = samples.stream().filter(call -> call.jobName().equals(name)).toList();
       List<Commit> commits = history.stream().filter(one -> one.writerId().equals(name)).toList();
@@ -26,7 +32,7 @@ public final class HistoryCheck {
       }
     }
     SerialExecution execution = new SerialExecution(settings);
-    execution.applyHistory(settings.listJobs(), history);
+    execution.applyHistory(jobs, history);
     RowDigest expectedDigest = execution.computeDigest();
     if (!digest.equals(expectedDigest)) {
       violations.add(

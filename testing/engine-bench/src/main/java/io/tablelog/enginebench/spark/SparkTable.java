@@ -22,6 +22,11 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
   /** Starts a local Spark application that has the catalogs of {@code formats}. */
   public static SparkSession startSpark(
       Deployment deployment, List<TableFormat> formats, int threadCount) {
+    return configureSpark(deployment, formats, threadCount).getOrCreate();
+  }
+
+  static SparkSession.Builder configureSpark(
+      Deployment deployment, List<TableFormat> formats, int threadCount) {
     SparkSession.Builder builder =
         SparkSession.builder()
             .master("local[" + threadCount + "]")
@@ -33,7 +38,7 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
             .config("spark.sql.streaming.numRecentProgressUpdates", 100_000)
             .config("spark.sql.warehouse.dir", deployment.directory() + "/spark-warehouse");
     formats.forEach(format -> format.getSparkSettings(deployment).forEach(builder::config));
-    return builder.getOrCreate();
+    return builder;
   }
 
   public String getFullName() {
@@ -69,12 +74,7 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
     String statement =
         switch (job.kind()) {
           case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM -> formatInsert(rows);
-          case MERGE, STREAM_MERGE, SCATTERED_MERGE ->
-              """
-              MERGE INTO %s t USING (%s) s ON t.day = s.day AND t.user_id = s.user_id
-              WHEN MATCHED THEN UPDATE SET %s WHEN NOT MATCHED THEN INSERT *
-              """
-                  .formatted(getFullName(), rows.formatQuery(), Columns.formatAssignments());
+          case MERGE, STREAM_MERGE, SCATTERED_MERGE, LONG_MERGE -> formatMerge(rows, "MATCHED");
           case DELETE ->
               "DELETE FROM %s WHERE user_id = %d"
                   .formatted(getFullName(), rows.getUserId(rows.start()));
@@ -96,6 +96,15 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
           .mapToLong(FileInfo::size)
           .sum();
     }
+  }
+
+  /** Returns an upsert of {@code rows} that updates {@code WHEN updateCondition}. */
+  String formatMerge(RowRange rows, String updateCondition) {
+    return """
+        MERGE INTO %s t USING (%s) s ON t.day = s.day AND t.user_id = s.user_id
+        WHEN %s THEN UPDATE SET %s WHEN NOT MATCHED THEN INSERT *
+        """
+        .formatted(getFullName(), rows.formatQuery(), updateCondition, Columns.formatAssignments());
   }
 
   private String formatInsert(RowRange rows) {

@@ -1,5 +1,6 @@
 package io.tablelog.enginebench.worker;
 
+import io.tablelog.enginebench.workload.Settings;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
 import java.io.Serializable;
@@ -18,6 +19,11 @@ public interface Assignment extends Serializable {
   /** Only the worker loads the client's classes, so the caller does not need them. */
   static Assignment ofJavaWriters(Deployment deployment, List<Job> jobs) {
     return () -> new JavaWriters(deployment, jobs).prepareTasks();
+  }
+
+  /** Like {@link #ofJavaWriters}. The worker is ready when it has loaded the table. */
+  static Assignment ofDayLoader(Deployment deployment, Settings settings) {
+    return () -> new DayLoader(deployment, settings).loadDays();
   }
 
   /** Only the worker loads Flink's classes, so the caller does not need them. */

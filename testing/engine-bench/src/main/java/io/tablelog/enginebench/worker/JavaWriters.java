@@ -18,11 +18,7 @@ record JavaWriters(Deployment deployment, List<Job> jobs) {
   private static final int WARM_UP_BATCH_COUNT = 20;
 
   List<Consumer<Recorder>> prepareTasks() {
-    Catalog catalog =
-        Catalog.builder()
-            .setWarehouse(deployment.getTablelogWarehouse())
-            .setServers(List.of(deployment.getServers().split(",")))
-            .build();
+    Catalog catalog = openCatalog(deployment);
     DataEngine engine = DataEngine.openEngine();
     Table warmUpTable = catalog.loadTable(Deployment.WARM_UP_TABLE);
     for (int batchNumber = 0; batchNumber < WARM_UP_BATCH_COUNT; batchNumber++) {
@@ -39,12 +35,21 @@ record JavaWriters(Deployment deployment, List<Job> jobs) {
     return tasks;
   }
 
+  static Catalog openCatalog(Deployment deployment) {
+    return Catalog.builder()
+        .setWarehouse(deployment.getTablelogWarehouse())
+        .setServers(List.of(deployment.getServers().split(",")))
+        .build();
+  }
+
+  static RowSource createRows(RowRange range) {
+    return RowSource.ofRows(
+        LongStream.range(range.start(), range.end()).mapToObj(range::createRow).toList());
+  }
+
   private static void appendBatch(DataEngine engine, Table table, Job job, long batchNumber) {
-    RowRange range = job.getBatchRows(batchNumber);
-    List<List<Object>> rows =
-        LongStream.range(range.start(), range.end()).mapToObj(range::createRow).toList();
     engine
-        .appendRows(table, RowSource.ofRows(rows))
+        .appendRows(table, createRows(job.getBatchRows(batchNumber)))
         .commitBatch(BatchId.of(job.getName(), batchNumber));
   }
 }

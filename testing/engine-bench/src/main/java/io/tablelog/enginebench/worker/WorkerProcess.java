@@ -64,8 +64,25 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
+  /** Sends the signal with {@code name}, such as STOP or CONT. */
+  public void sendSignal(String name) throws IOException, InterruptedException {
+    String command = "kill -%s %d".formatted(name, process.pid());
+    if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
+      throw new IOException("A worker did not receive signal=" + name + "; see " + logFile);
+    }
+  }
+
+  /** Kills the processes that the worker has started, and returns their number. */
+  public int killChildren() {
+    List<ProcessHandle> children = process.children().toList();
+    children.forEach(ProcessHandle::destroyForcibly);
+    return children.size();
+  }
+
   @Override
   public void close() {
+    List<ProcessHandle> children = process.children().toList();
     process.destroyForcibly().onExit().join();
+    children.forEach(ProcessHandle::destroyForcibly);
   }
 }

@@ -32,6 +32,8 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     STREAM_MERGE,
     /** Upserts 1,000 keys, spread over all days. */
     SCATTERED_MERGE,
+    /** Upserts 2.5% of the keys of every day, once. */
+    LONG_MERGE,
     /** Deletes one user that the first writer has appended, without naming the day. */
     DELETE;
 
@@ -53,6 +55,7 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
   public Duration getInterval() {
     return switch (kind) {
       case MERGE -> settings.mergeInterval();
+      case LONG_MERGE -> settings.duration();
       case DELETE -> DELETE_INTERVAL;
       default -> STREAM_INTERVAL;
     };
@@ -90,6 +93,7 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
       case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM ->
           getAppendedRows(batchNumber * ROWS_PER_APPEND, (batchNumber + 1) * ROWS_PER_APPEND);
       case MERGE -> sampleKeys(batchNumber, settings.dayCount(), settings.rowCount() / 100);
+      case LONG_MERGE -> sampleKeys(batchNumber, settings.dayCount(), settings.rowCount() / 40);
       case STREAM_MERGE -> sampleKeys(batchNumber, 1, ROWS_PER_UPSERT);
       case SCATTERED_MERGE -> sampleKeys(batchNumber, settings.dayCount(), ROWS_PER_UPSERT);
       case DELETE ->

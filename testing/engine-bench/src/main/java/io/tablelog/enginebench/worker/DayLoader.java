@@ -1,0 +1,36 @@
+package io.tablelog.enginebench.worker;
+
+import io.tablelog.client.Table;
+import io.tablelog.data.DataEngine;
+import io.tablelog.enginebench.workload.Deployment;
+import io.tablelog.enginebench.workload.RowRange;
+import io.tablelog.enginebench.workload.Settings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Appends one file to each day through the Java API, for more days than Spark loads quickly. */
+record DayLoader(Deployment deployment, Settings settings) {
+  private static final int THREAD_COUNT = 128;
+
+  /** Loads the table, and returns no task. */
+  List<Consumer<Recorder>> loadDays() {
+    DataEngine engine = DataEngine.openEngine();
+    Table table = JavaWriters.openCatalog(deployment).loadTable(Deployment.TABLE);
+    Executor threads = Executors.newFixedThreadPool(THREAD_COUNT);
+    IntStream.range(0, settings.dayCount())
+        .mapToObj(day -> CompletableFuture.runAsync(() -> loadDay(engine, table, day), threads))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return List.of();
+  }
+
+  private void loadDay(DataEngine engine, Table table, int day) {
+    engine
+        .appendRows(table, JavaWriters.createRows(RowRange.ofLoadedDay(settings, day)))
+        .commitWithoutBatchId();
+  }
+}
