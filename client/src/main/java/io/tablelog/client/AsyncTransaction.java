@@ -192,6 +192,11 @@ public final class AsyncTransaction {
     hold.setMaxDuration(maxDuration);
   }
 
+  public void setPreviewListener(Consumer<List<DataFile>> listener) {
+    commit.setPreviewListener(listener);
+    hold.acceptPreviews();
+  }
+
   public boolean isHolding() {
     return hold.isHolding();
   }

@@ -26,6 +26,7 @@ final class HoldState {
 
   private int lostCount;
   private int denialCount;
+  private boolean acceptsPreview;
   private boolean isGranted;
   private long endNanos;
 
@@ -45,6 +46,10 @@ final class HoldState {
     maxDuration = duration;
   }
 
+  synchronized void acceptPreviews() {
+    acceptsPreview = true;
+  }
+
   synchronized void addHoldRequest(CommitRequest.Builder request) {
     if (!maxDuration.isZero()) {
       // The request matters only if this commit is refused, which would lose the current hold too.
@@ -55,6 +60,7 @@ final class HoldState {
       request
           .getHoldBuilder()
           .setDurationMs(Comparators.min(duration, maxDuration).toMillis())
+          .setAcceptsPreview(acceptsPreview)
           .setIsLogged(failedCount >= IN_MEMORY_HOLD_COUNT)
           .setIsUnconditional(denialCount >= MAX_DENIAL_COUNT);
     }

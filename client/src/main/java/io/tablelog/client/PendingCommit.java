@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class PendingCommit {
   /** The additions, even cancelled ones, that had a path from another allocator. */
   private final List<DataFile> foreignAdditions = new ArrayList<>();
 
+  private volatile Consumer<List<DataFile>> previewListener = files -> {};
   private boolean hasUnnumberedRemoval;
   private String operation;
   private @Nullable CompletableFuture<Void> release;
@@ -76,6 +78,10 @@ final class PendingCommit {
   synchronized void setOperation(String operation) {
     checkModifiable();
     this.operation = operation;
+  }
+
+  void setPreviewListener(Consumer<List<DataFile>> listener) {
+    previewListener = listener;
   }
 
   synchronized void addFiles(Collection<DataFile> files) {
@@ -199,7 +205,7 @@ final class PendingCommit {
                   request -> {
                     long sentNanos = session.getScheduler().getNanoTime();
                     return session
-                        .sendCommit(request)
+                        .sendCommit(request, previewListener)
                         .whenComplete(
                             (committed, failure) -> {
                               if (failure == null) {

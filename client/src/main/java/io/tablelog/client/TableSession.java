@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -215,7 +216,23 @@ final class TableSession {
 
   /** Fails with the public exceptions of a commit. */
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
+    return sendCommit(request, files -> {});
+  }
+
+  /** Like the other form, for a request that may accept a preview. */
+  CompletableFuture<Committed> sendCommit(
+      CommitRequest request, Consumer<List<DataFile>> previewListener) {
     return Futures.callOperation(() -> service.submitCommit(request))
+        .thenCompose(
+            response -> {
+              if (!response.hasPreview()) {
+                return completedFuture(response);
+              }
+              previewListener.accept(FileList.fromBytes(response.getPreview()));
+              CommitRequest.Builder repeated = request.toBuilder();
+              repeated.getHoldBuilder().clearAcceptsPreview();
+              return service.submitCommit(repeated.build());
+            })
         .thenApply(RefusalException::requireAccepted)
         .thenCompose(
             accepted ->

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A serializable transaction. It reads one version, which its lease protects from cleanup, and
@@ -154,6 +155,15 @@ public final class Transaction implements TableWrite {
    */
   public void requestHold(Duration maxDuration) {
     transaction.requestHold(maxDuration);
+  }
+
+  /**
+   * Reports, during a commit that may be granted a hold, the files that the next advance will
+   * probably return, so that they can be read before the hold starts. Some are not committed yet,
+   * and may never be. The {@code listener} must neither block nor throw.
+   */
+  public void setPreviewListener(Consumer<List<DataFile>> listener) {
+    transaction.setPreviewListener(listener);
   }
 
   /**

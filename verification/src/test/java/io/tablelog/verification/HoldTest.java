@@ -9,8 +9,10 @@ import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.verification.HoldWorkload.Design;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,29 @@ class HoldTest extends ScenarioTest {
     loop.awaitResult(CompletableFuture.allOf(holder.commitWithoutBatchId(), delayed));
 
     assertThat(model.getSequence()).isEqualTo(sequence + 1);
+  }
+
+  @Test
+  void previewsCommittedAndUpcomingFilesBeforeTheHoldStarts() {
+    cluster.startServer("server");
+    AsyncTransaction holder = beginReader();
+    List<DataFile> previewed = new ArrayList<>();
+    holder.setPreviewListener(previewed::addAll);
+    CheckedTable.PreparedAppend committed = prepareAppend("a");
+    CheckedTable.PreparedAppend upcoming = prepareAppend("a");
+    CheckedTable.PreparedAppend unrelated = prepareAppend("b");
+    loop.awaitResult(committed.commitBatch(createBatchId()));
+
+    var appends =
+        CompletableFuture.allOf(
+            upcoming.commitBatch(createBatchId()), unrelated.commitBatch(createBatchId()));
+    loop.advanceTime(Duration.ofMillis(3));
+    assertFailure(holder.commitWithoutBatchId(), CommitConflictException.class);
+
+    assertThat(holder.isHolding()).isTrue();
+    assertThat(previewed)
+        .containsExactlyInAnyOrderElementsOf(Iterables.concat(committed.files(), upcoming.files()));
+    loop.awaitResult(appends);
   }
 
   @Test

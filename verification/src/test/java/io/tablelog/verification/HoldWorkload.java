@@ -5,17 +5,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
-import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Append;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -25,6 +29,7 @@ import java.util.stream.Stream;
  */
 final class HoldWorkload {
   enum Design {
+    PREVIEWED_HOLD,
     IN_MEMORY_HOLD,
     LOGGED_HOLD,
     EXPLICIT_RESERVATION
@@ -94,17 +99,18 @@ final class HoldWorkload {
   }
 
   private static TableService logHolds(TableService service) {
-    return Reflection.newProxy(
-        TableService.class,
-        (proxy, method, arguments) -> {
-          if (arguments[0] instanceof CommitRequest request && request.hasHold()) {
-            arguments[0] =
-                request.toBuilder()
-                    .setHold(request.getHold().toBuilder().setIsLogged(true))
-                    .build();
-          }
-          return method.invoke(service, arguments);
-        });
+    return new TableService() {
+      @Override
+      public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+        return service.sendRequest(request.editCommit(HoldWorkload::requestLoggedHold), context);
+      }
+    };
+  }
+
+  private static CommitRequest requestLoggedHold(CommitRequest request) {
+    return request.hasHold()
+        ? request.toBuilder().setHold(request.getHold().toBuilder().setIsLogged(true)).build()
+        : request;
   }
 
   private void scheduleAppend(CheckedTable table, String tag) {
@@ -135,6 +141,7 @@ final class HoldWorkload {
     private final CheckedTable table;
     private final AsyncTransaction transaction;
     private final Duration redoTime;
+    private final Map<String, CompletableFuture<List<FileRows>>> reads = new HashMap<>();
     private long grantNanos;
 
     Statement(CheckedTable table, AsyncTransaction transaction, Duration redoTime) {
@@ -146,6 +153,9 @@ final class HoldWorkload {
     CompletableFuture<Void> runStatement() {
       transaction.recordRead(READ_ROWS.predicate());
       transaction.requestHold(design == Design.EXPLICIT_RESERVATION ? Duration.ZERO : MAX_HOLD);
+      if (design == Design.PREVIEWED_HOLD) {
+        transaction.setPreviewListener(files -> files.forEach(this::startRead));
+      }
       return table
           .client
           .node()
@@ -168,9 +178,10 @@ final class HoldWorkload {
               .advanceReadVersion()
               .thenCompose(
                   changes ->
-                      table.readFiles(
+                      Futures.collectResults(
                           changes.stream()
                               .flatMap(change -> change.addedFiles().stream())
+                              .map(this::startRead)
                               .toList()))
               .thenCompose(unused -> table.client.node().completeAfter(redoTime))
               .thenCompose(
@@ -182,6 +193,11 @@ final class HoldWorkload {
               .thenApply(committed -> false),
           CommitConflictException.class,
           conflict -> startHold().thenApply(unused -> true));
+    }
+
+    @CanIgnoreReturnValue
+    private CompletableFuture<List<FileRows>> startRead(DataFile file) {
+      return reads.computeIfAbsent(file.getPhysicalPath(), path -> table.readFiles(List.of(file)));
     }
 
     private CompletableFuture<List<DataFile>> writeFile() {

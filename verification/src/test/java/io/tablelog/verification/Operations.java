@@ -137,6 +137,7 @@ final class Operations {
 
   private RewriteJob drawJob(RewriteJob.Plan plan, AsyncTransaction transaction) {
     transaction.requestHold(loop.drawChance(0.5) ? Duration.ofSeconds(5) : Duration.ZERO);
+    transaction.setPreviewListener(files -> {});
     if (transaction.getSnapshot().getFormatVersion() < 2
         || !plan.rewritesMatches()
         || loop.drawChance(0.3)) {

@@ -3,11 +3,14 @@ package io.tablelog.core.commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.BatchTracker.StoredLookup;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.log.LogReader;
@@ -18,6 +21,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LogPosition;
 import io.tablelog.core.state.TableState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,6 +52,7 @@ final class CommitAdmission {
   private final Scheduler scheduler;
   private final Executor loop;
   private final Consumer<PendingCommit> enqueueCommit;
+  private final Supplier<List<Entry>> listUpcomingEntries;
 
   CommitAdmission(
       LogFollower follower,
@@ -59,7 +64,8 @@ final class CommitAdmission {
       InboxWriter inboxWriter,
       Scheduler scheduler,
       Executor loop,
-      Consumer<PendingCommit> enqueueCommit) {
+      Consumer<PendingCommit> enqueueCommit,
+      Supplier<List<Entry>> listUpcomingEntries) {
     this.follower = follower;
     this.probe = probe;
     this.log = log;
@@ -70,6 +76,7 @@ final class CommitAdmission {
     this.scheduler = scheduler;
     this.loop = loop;
     this.enqueueCommit = enqueueCommit;
+    this.listUpcomingEntries = listUpcomingEntries;
   }
 
   /** Starts to admit a valid request. Thread-safe. */
@@ -142,10 +149,25 @@ final class CommitAdmission {
     } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal) {
       prepareCommit(pending, () -> checkHistory(pending, loaded), true);
     } else if (pending.request.hasHold() && hasRefusal && !pending.headConfirmed) {
-      // The refusal then needs no I/O, during which its hold would already delay others.
-      enqueueOnConfirmedHead(pending);
+      prepareHold(pending, loaded);
     } else {
       enqueueCommit.accept(pending);
+    }
+  }
+
+  /** Moves I/O out of a hold: the holder's reads, and the confirmation that its refusal needs. */
+  private void prepareHold(PendingCommit pending, LoadedCommit loaded) {
+    TableState state = follower.getState();
+    var changes = new UnexaminedChanges(loaded.readSet(), pending.request.getReadVersion());
+    if (pending.request.getHold().getAcceptsPreview()
+        && changes.fitHold(state, listUpcomingEntries.get(), log)) {
+      ByteString files = FileList.of(changes.getAddedFiles()).toBytes();
+      deliverAnswer(
+          pending,
+          new Decision.Response(CommitResponse.newBuilder().setPreview(files).build()),
+          state);
+    } else {
+      enqueueOnConfirmedHead(pending);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
@@ -55,6 +56,7 @@ public final class CommitLoop {
   private final InboxReader inboxReader;
   private final InboxWriter inboxWriter;
   private final CommitAdmission admission;
+  private List<Entry> entriesInFlight = List.of();
   private boolean roundRunning;
 
   /**
@@ -82,7 +84,7 @@ public final class CommitLoop {
     this.creationListener = creationListener;
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
     this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
-    this.delayed = new DelayedCommits(scheduler, loop, this::enqueueCommit);
+    this.delayed = new DelayedCommits(scheduler, loop, reservations, this::enqueueCommit);
     this.pacing = new Pacing(serverAddress, scheduler);
     this.inboxReader = new InboxReader(store, follower, pacing, scheduler, loop, this::startCommit);
     this.inboxWriter = new InboxWriter(store, scheduler);
@@ -97,7 +99,8 @@ public final class CommitLoop {
             inboxWriter,
             scheduler,
             loop,
-            this::enqueueCommit);
+            this::enqueueCommit,
+            this::listUpcomingEntries);
   }
 
   /** Commits {@code request}. A storage failure or a cancellation leaves the outcome unknown. */
@@ -136,6 +139,13 @@ public final class CommitLoop {
       // Requests that are already on their way to the queue join this round.
       continueRound(pacing.awaitBurst(queue::size, loop), List.of(), unused -> startRound());
     }
+  }
+
+  /** Returns the entries that are being written, and those that wait for the next object. */
+  private List<Entry> listUpcomingEntries() {
+    List<Entry> entries = new ArrayList<>(entriesInFlight);
+    queue.forEach(pending -> entries.add(pending.request.getRecord().getEntry()));
+    return entries;
   }
 
   private void startRound() {
@@ -188,6 +198,7 @@ public final class CommitLoop {
           round.buildObject(attemptId, pacing.getServerAddress(), inboxReader.createOffer());
       LogWriter.Attempt attempt = writer.createLogFile(object);
       follower.prepareLogFile(attempt.proposed(), round.finishTransition());
+      entriesInFlight = round.getEntries();
       creation = attempt.winner();
     } catch (RuntimeException failure) {
       creation = CompletableFuture.failedFuture(failure);
@@ -265,6 +276,7 @@ public final class CommitLoop {
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
     pacing.recordAttempt(scheduler.getNanoTime() - startNanos, decided.size() + queue.size());
     follower.applyLogFile(file);
+    entriesInFlight = List.of();
     if (file.body().getAttemptId().equals(attemptId)) {
       pacing.recordWin(file.getSequence());
       inboxReader.recordWin(file.body().getInboxOffer());

@@ -1,6 +1,7 @@
 package io.tablelog.core.commit;
 
 import com.google.common.collect.Comparators;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
  * requests, so they share a log object with the holder's entry. Confined to the loop's executor.
  */
 final class DelayedCommits {
+  static final CommitResponse RETRY_RESPONSE =
+      CommitResponse.newBuilder().setRetryAfterMs(0).build();
+
   /**
    * After this time a request is told to come again. A client that heard nothing for much longer
    * would send it to another server, which knows no in-memory hold.
@@ -22,12 +26,18 @@ final class DelayedCommits {
 
   private final Scheduler scheduler;
   private final Executor loop;
+  private final Reservations reservations;
   private final Consumer<PendingCommit> enqueueCommit;
   private final Set<PendingCommit> waiting = new LinkedHashSet<>();
 
-  DelayedCommits(Scheduler scheduler, Executor loop, Consumer<PendingCommit> enqueueCommit) {
+  DelayedCommits(
+      Scheduler scheduler,
+      Executor loop,
+      Reservations reservations,
+      Consumer<PendingCommit> enqueueCommit) {
     this.scheduler = scheduler;
     this.loop = loop;
+    this.reservations = reservations;
     this.enqueueCommit = enqueueCommit;
   }
 
@@ -48,7 +58,13 @@ final class DelayedCommits {
 
   private void endWait(PendingCommit pending) {
     pending.wait = PendingCommit.Wait.ENDED;
-    if (waiting.remove(pending)) {
+    if (!waiting.remove(pending)) {
+      return;
+    }
+    // Another committer may have ended a logged reservation, which only a round finds out.
+    if (reservations.isHeldInMemory() && pending.inboxCopy == null) {
+      scheduler.execute(() -> pending.response.complete(RETRY_RESPONSE));
+    } else {
       enqueueCommit.accept(pending);
     }
   }

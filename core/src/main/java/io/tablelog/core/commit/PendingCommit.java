@@ -55,11 +55,14 @@ final class PendingCommit {
     this.inboxRequest = null;
   }
 
-  /** The writer of {@code stored} reads only the log, so it sees no redirect or in-memory hold. */
+  /**
+   * The writer of {@code stored} reads only the log, so it sees no redirect, preview or in-memory
+   * hold.
+   */
   PendingCommit(InboxRequest stored, long baseSequence) {
     CommitRequest.Builder adapted = stored.getRequest().toBuilder().clearAcceptsRedirect();
     if (adapted.hasHold()) {
-      adapted.getHoldBuilder().setIsLogged(true);
+      adapted.getHoldBuilder().setIsLogged(true).clearAcceptsPreview();
     }
     this.request = adapted.build();
     this.context = RequestContext.NONE;

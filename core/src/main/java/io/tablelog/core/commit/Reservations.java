@@ -119,6 +119,11 @@ final class Reservations {
     return budget.isAvailable() && findDelay(commit).isZero();
   }
 
+  boolean isHeldInMemory() {
+    Timer hold = inMemoryHold;
+    return hold != null && !findRemainingTime(hold.key()::equals).isZero();
+  }
+
   boolean mustLogHold(HoldRequest hold) {
     return logsAllHolds || hold.getIsLogged();
   }

@@ -21,7 +21,6 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.InboxRequest;
@@ -99,6 +98,10 @@ final class Round {
 
   boolean isFull() {
     return byteCount >= FULL_BYTE_COUNT;
+  }
+
+  List<Entry> getEntries() {
+    return entries;
   }
 
   /** Returns the requests that added records, except those that came from the inbox. */
@@ -270,7 +273,7 @@ final class Round {
       return null;
     }
     return pending.wait == PendingCommit.Wait.ENDED
-        ? new Decision.Response(CommitResponse.newBuilder().setRetryAfterMs(0).build())
+        ? new Decision.Response(DelayedCommits.RETRY_RESPONSE)
         : new Decision.Delayed(delay);
   }
 

@@ -7,6 +7,7 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,7 +21,7 @@ final class UnexaminedChanges {
 
   private final ReadSet readSet;
   private final long readVersion;
-  private long fileCount;
+  private final List<DataFile> addedFiles = new ArrayList<>();
   private long byteCount;
 
   UnexaminedChanges(ReadSet readSet, long readVersion) {
@@ -32,7 +33,7 @@ final class UnexaminedChanges {
    * Judges the log up to {@code state}, and the {@code nextEntries} that are about to follow it.
    */
   boolean fitHold(TableState state, List<Entry> nextEntries, LogReader log) {
-    boolean fits = addEntries(nextEntries);
+    boolean fits = nextEntries.stream().allMatch(this::addEntry);
     long version = state.getVersion();
     for (int age = 0; fits && version > readVersion; age++) {
       LogFile file = log.findCached(state.getSequence() - age);
@@ -44,6 +45,11 @@ final class UnexaminedChanges {
       version -= entries.size();
     }
     return fits;
+  }
+
+  /** Returns the files that the transaction must read, once {@link #fitHold} has returned true. */
+  List<DataFile> getAddedFiles() {
+    return addedFiles;
   }
 
   /** Returns whether the changes so far still fit. */
@@ -67,9 +73,9 @@ final class UnexaminedChanges {
       return false;
     }
     for (DataFile file : Iterables.filter(files.getAdded(), readSet::mayHaveRead)) {
-      fileCount++;
+      addedFiles.add(file);
       byteCount += file.getByteCount();
     }
-    return fileCount <= MAX_FILE_COUNT && byteCount <= MAX_BYTE_COUNT;
+    return addedFiles.size() <= MAX_FILE_COUNT && byteCount <= MAX_BYTE_COUNT;
   }
 }

@@ -15,6 +15,7 @@ import io.tablelog.planner.source.SourceRows;
 import io.tablelog.planner.source.TaskSource;
 import io.tablelog.planner.task.FileActions;
 import io.tablelog.planner.task.FileChange;
+import io.tablelog.planner.task.FileOpener;
 import io.tablelog.planner.task.InsertTask;
 import io.tablelog.planner.task.KeyProbe;
 import io.tablelog.planner.task.MatchCounts;
@@ -46,6 +47,7 @@ final class IncrementalResult {
   private final Backlog backlog;
   private final FileEdits edits;
   private final Supplier<SerializableSupplier<StatementPlan>> broadcastPlan;
+  private final FileOpener driverOpener;
   private final MatchCounts matchCounts = new MatchCounts();
   private final List<OutputSegment> insertedSegments = new ArrayList<>();
   private int roundCount;
@@ -61,6 +63,7 @@ final class IncrementalResult {
     this.source = source;
     this.backlog = backlog;
     this.edits = edits;
+    this.driverOpener = new FileOpener(plan);
     this.broadcastPlan = Suppliers.memoize(() -> execution.broadcastValue(plan));
   }
 
@@ -68,17 +71,19 @@ final class IncrementalResult {
     return roundCount;
   }
 
-  /** Returns whether the next round runs in the driver, where it never waits for a task slot. */
-  boolean isNextRoundSmall() {
-    return backlog.getWeight() <= execution.getMaxDriverWeight();
+  /** Starts to read files that the next round in the driver will probably examine. */
+  void prefetchFiles(List<DataFile> files) {
+    driverOpener.prefetchFiles(
+        files.stream()
+            .filter(file -> plan.mayDependOn(file) && !plan.deletesAllRows(file))
+            .toList());
   }
 
-  void runRound() {
-    boolean small = isNextRoundSmall();
+  void runRound(boolean runsInDriver) {
     List<FileChange> changes = backlog.takeChanges();
     roundCount++;
     changes.forEach(change -> edits.cancelReplacement(change.getFile().getPhysicalPath()));
-    if (small) {
+    if (runsInDriver) {
       runInDriver(changes);
     } else {
       runOnExecutors(changes);
@@ -90,7 +95,8 @@ final class IncrementalResult {
     RowRemover remover = new RowRemover(plan, roundCount > 1);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
     int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
-    try (MatchTask task = new MatchTask(plan, TaskSource.ofLookup(lookup), changes, coreCount)) {
+    try (MatchTask task =
+        new MatchTask(plan, TaskSource.ofLookup(lookup), driverOpener, changes, coreCount)) {
       MatchTask.Effects effects = task.examineRows();
       var writes =
           CompletableFuture.supplyAsync(
@@ -118,6 +124,7 @@ final class IncrementalResult {
                 new MatchTask(
                     sharedPlan.get(),
                     assignment.source().get(),
+                    new FileOpener(sharedPlan.get()),
                     assignment.inputs(),
                     /* coreCount= */ 1)) {
               return new MatchTask.Result(

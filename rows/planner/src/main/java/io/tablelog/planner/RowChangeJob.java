@@ -2,15 +2,19 @@ package io.tablelog.planner;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.TableJob;
 import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.planner.source.MaterializedSource;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +52,7 @@ public final class RowChangeJob extends TableJob {
   public static JobResult commitStatement(
       Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     try {
-      return runStatement(transaction, statement, policy, batch);
+      return runStatement(transaction, statement, policy, batch, Optional::empty);
     } catch (StaleSourceException e) {
       throw e.toConflict("Run the statement again.");
     }
@@ -66,7 +70,12 @@ public final class RowChangeJob extends TableJob {
       Reruns reruns = new Reruns(transaction, policy);
       while (true) {
         try (Statement statement = statementFactory.apply(transaction)) {
-          return runStatement(transaction, statement, policy, batch);
+          return runStatement(
+              transaction,
+              statement,
+              policy,
+              batch,
+              () -> batch == null ? Optional.empty() : table.findDuplicate(batch, operation));
         } catch (StaleSourceException e) {
           reruns.prepareRerun(e);
         }
@@ -75,9 +84,15 @@ public final class RowChangeJob extends TableJob {
   }
 
   private static JobResult runStatement(
-      Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
-    try (MaterializedSource source = MaterializedSource.materializeSource(statement, transaction)) {
-      return new StatementRun(transaction, statement, source, policy).runRounds(batch);
+      Transaction transaction,
+      Statement statement,
+      RedoPolicy policy,
+      @Nullable BatchId batch,
+      Supplier<Optional<Committed>> findDuplicate) {
+    Execution execution = new HoldAwareExecution(statement.getExecution(), transaction);
+    try (var source = MaterializedSource.materializeSource(statement, execution, transaction)) {
+      return new StatementRun(transaction, statement, execution, source, policy)
+          .runRounds(batch, findDuplicate);
     }
   }
 }

@@ -18,6 +18,7 @@ import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Selection;
 import io.tablelog.planner.engine.Source;
 import io.tablelog.planner.engine.Statement;
@@ -25,6 +26,8 @@ import io.tablelog.planner.source.MaterializedSource;
 import io.tablelog.planner.task.StatementPlan;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +54,11 @@ final class StatementRun {
   private final WriterDelays delays;
 
   StatementRun(
-      Transaction transaction, Statement statement, MaterializedSource source, RedoPolicy policy) {
+      Transaction transaction,
+      Statement statement,
+      Execution execution,
+      MaterializedSource source,
+      RedoPolicy policy) {
     this.transaction = transaction;
     this.statement = statement;
     this.policy = policy;
@@ -61,8 +68,9 @@ final class StatementRun {
     plan = createPlan(transaction, statement, source);
     edits = new FileEdits(transaction);
     backlog = new Backlog(plan, edits);
-    result = new IncrementalResult(plan, statement.getExecution(), source, backlog, edits);
-    delays = new WriterDelays(transaction, readPredicate, policy);
+    result = new IncrementalResult(plan, execution, source, backlog, edits);
+    delays = new WriterDelays(transaction, readPredicate, policy, execution.getMaxDriverWeight());
+    transaction.setPreviewListener(result::prefetchFiles);
   }
 
   private static StatementPlan createPlan(
@@ -88,11 +96,12 @@ final class StatementRun {
    * Runs rounds until the statement commits.
    *
    * @param batch null to commit without a batch id
+   * @param findDuplicate returns the commit of a concurrent run of the batch
    * @throws CommitConflictException if the policy allows no further round
    * @throws SchemaChangedException if the statement must be prepared for another definition
    * @throws StaleSourceException if the statement must read its source again
    */
-  JobResult runRounds(@Nullable BatchId batch) {
+  JobResult runRounds(@Nullable BatchId batch, Supplier<Optional<Committed>> findDuplicate) {
     if (!otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
       transaction.recordRead(statement.getOtherReads());
     }
@@ -101,7 +110,6 @@ final class StatementRun {
         firstSnapshot
             .withStatistics(StatisticsSelection.of(plan.getPruningFieldIds()))
             .scanFiles(readPredicate));
-    delays.requestHolds();
     runRound();
     if (batch == null
         && statement.skipsEmptyCommit()
@@ -126,36 +134,44 @@ final class StatementRun {
       if (passCount + 1 == policy.maxRoundCount()) {
         delays.reserveLastRound();
       }
-      catchUp();
+      collectBacklog();
+      // The commit of a concurrent run changes the same rows, so this run would redo all of them.
+      Optional<Committed> duplicate =
+          delays.fitsDriver(backlog) ? Optional.empty() : findDuplicate.get();
+      if (duplicate.isPresent()) {
+        return edits.createResult(duplicate.get(), result.getRoundCount());
+      }
+      if (backlog.isEmpty()) {
+        delays.recordRound(0, Duration.ZERO, /* ranInDriver= */ true);
+      } else {
+        runRound();
+      }
     }
   }
 
-  private void catchUp() {
+  private void collectBacklog() {
     advanceReadVersion();
-    if (delays.reserveIfStarved(backlog, result.isNextRoundSmall())) {
+    if (delays.reserveIfStarved(backlog)) {
       advanceReadVersion();
     }
-    if (backlog.isEmpty()) {
-      delays.recordRound(0, Duration.ZERO);
-      return;
+    if (!delays.fitsDriver(backlog)) {
+      transaction.releaseHold();
     }
-    if (!result.isNextRoundSmall()) {
-      delays.releaseEarlyHold();
-    }
-    runRound();
   }
 
   private void runRound() {
     Stopwatch stopwatch = Stopwatch.createStarted();
     long weight = backlog.getWeight();
-    result.runRound();
-    delays.recordRound(weight, stopwatch.elapsed());
+    boolean runsInDriver = delays.fitsDriver(backlog);
+    result.runRound(runsInDriver);
+    delays.recordRound(weight, stopwatch.elapsed(), runsInDriver);
     LOG.debug(
-        "Round {} examined weight={} at version {} in {}",
+        "Round {} examined weight={} at version {} in {}, with isHolding={}",
         result.getRoundCount(),
         weight,
         transaction.getSnapshot().getVersion(),
-        stopwatch);
+        stopwatch,
+        transaction.isHolding());
     statement.reportRound(result.getRoundCount());
   }
 

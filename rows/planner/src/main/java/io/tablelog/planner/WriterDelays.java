@@ -24,7 +24,11 @@ final class WriterDelays {
   private static final double MAX_SHRINKING_RATIO = 0.75;
   private static final double MIN_YIELDING_GROWTH_RATIO = 4;
   private static final int MAX_YIELDED_TURN_COUNT = 3;
-  private static final int MAX_RELEASED_HOLD_COUNT = 2;
+
+  /** After this many rounds of tasks that did not shrink, the driver also runs larger rounds. */
+  private static final int MAX_UNSHRUNK_ROUND_COUNT = 3;
+
+  private static final long MAX_UNSHRUNK_DRIVER_WEIGHT = 1 << 30;
 
   /** Lost holds double in length, so this many reach any limit. */
   private static final int MAX_LOST_HOLD_COUNT = 12;
@@ -34,6 +38,7 @@ final class WriterDelays {
   private final Transaction transaction;
   private final Predicate predicate;
   private final Duration maxHold;
+  private final long maxDriverWeight;
   private final int initialLostHoldCount;
   private final Stopwatch clock = Stopwatch.createStarted();
   private Duration reservationEnd = Duration.ZERO;
@@ -43,22 +48,30 @@ final class WriterDelays {
   private boolean hasOnlyAppends;
   private int rewriteRoundCount;
   private int yieldedTurnCount;
-  private int releasedHoldCount;
+  private int unshrunkRoundCount;
   private int overlongRoundCount;
 
-  WriterDelays(Transaction transaction, Predicate predicate, RedoPolicy policy) {
+  WriterDelays(
+      Transaction transaction, Predicate predicate, RedoPolicy policy, long maxDriverWeight) {
     this.transaction = transaction;
     this.predicate = predicate;
     this.maxHold = policy.reservation();
+    this.maxDriverWeight = maxDriverWeight;
     this.initialLostHoldCount = transaction.getLostHoldCount();
   }
 
-  void requestHolds() {
-    transaction.requestHold(maxHold);
+  /** Returns whether the next round runs in the driver, where it never waits for a task slot. */
+  boolean fitsDriver(Backlog backlog) {
+    long weight = backlog.getWeight();
+    return weight <= maxDriverWeight
+        || (unshrunkRoundCount >= MAX_UNSHRUNK_ROUND_COUNT && weight <= MAX_UNSHRUNK_DRIVER_WEIGHT);
   }
 
-  void recordRound(long weight, Duration duration) {
+  /** Asks for a hold only after a round in the driver, which has loaded all that the last needs. */
+  void recordRound(long weight, Duration duration, boolean ranInDriver) {
+    transaction.requestHold(ranInDriver ? maxHold : Duration.ZERO);
     hasShrunk = weight < MAX_SHRINKING_RATIO * lastRoundWeight;
+    unshrunkRoundCount += hasShrunk || ranInDriver ? 0 : 1;
     lastRoundWeight = weight;
     lastRoundDuration = duration;
     boolean isOverlong = hasOnlyAppends && !hasShrunk && duration.compareTo(maxHold) > 0;
@@ -73,10 +86,10 @@ final class WriterDelays {
   /**
    * Returns whether it has reserved the statement's turn, after which the caller advances again.
    */
-  boolean reserveIfStarved(Backlog backlog, boolean isSmall) {
+  boolean reserveIfStarved(Backlog backlog) {
     hasOnlyAppends = !backlog.hasRewrites();
     if (!hasOnlyAppends
-        && !isSmall
+        && !fitsDriver(backlog)
         && backlog.getWeight() > MIN_YIELDING_GROWTH_RATIO * lastRoundWeight) {
       yieldTurn();
     }
@@ -114,13 +127,6 @@ final class WriterDelays {
     if (!maxHold.isZero()) {
       transaction.releaseHold();
       transaction.reserveRows(predicate, maxHold);
-    }
-  }
-
-  /** Ends a hold before a round on executors, unless the rounds have proved to get no smaller. */
-  void releaseEarlyHold() {
-    if (transaction.isHolding() && releasedHoldCount++ < MAX_RELEASED_HOLD_COUNT) {
-      transaction.releaseHold();
     }
   }
 

@@ -3,6 +3,7 @@ package io.tablelog.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 
 class RowChangeJobTest {
   private static final Execution EXECUTION = new SerializingExecution(2, 1 << 20, 1 << 24);
+  private static final Execution TASKS_ONLY = new SerializingExecution(2, 1 << 20, 0);
   private static final RedoPolicy NO_DELAYS = RedoPolicy.DEFAULT.withReservation(Duration.ZERO);
 
   private final TestTable table = new TestTable(true, true);
@@ -152,6 +154,54 @@ class RowChangeJobTest {
             .commitBatch(batch);
     assertThat(rerun.duplicate()).isTrue();
     assertThat(rerun.version()).isEqualTo(version);
+  }
+
+  @Test
+  void redoesNothingAfterAConcurrentRunOfItsBatchCommits() {
+    table.appendRows(createRows(0, 100));
+    BatchId batch = BatchId.of("merges", 1);
+    Merge merge = Merge.createUpsert(createRows(0, 10));
+    IntConsumer commitRerun = round -> createJob(merge, NO_DELAYS, unused -> {}).commitBatch(batch);
+    JobResult result =
+        new RowChangeJob(
+                table.getTable(),
+                "merge",
+                NO_DELAYS,
+                transaction -> createStatement(merge, TASKS_ONLY, commitRerun))
+            .commitBatch(batch);
+    assertThat(result.duplicate()).isTrue();
+    assertThat(result.roundCount()).isEqualTo(1);
+  }
+
+  @Test
+  void startsNoTaskOfTheEngineDuringAHold() {
+    table
+        .getTable()
+        .alterTable(SchemaChange.setProperty(TableProperties.DELETION_VECTORS, "false"));
+    table.appendRows(createRows(0, 1));
+    Merge merge = Merge.createUpsert(createRows(0, 100));
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            RedoPolicy.DEFAULT,
+            transaction ->
+                createStatement(
+                    merge,
+                    Reflection.newProxy(
+                        Execution.class,
+                        (proxy, method, arguments) -> {
+                          assertThat(method.getName().equals("runTasks") && transaction.isHolding())
+                              .isFalse();
+                          return method.invoke(TASKS_ONLY, arguments);
+                        }),
+                    // Each append retracts an insert, so the next round must copy a file.
+                    round -> {
+                      if (!transaction.isHolding()) {
+                        table.appendRows(createRows(round, round + 1));
+                      }
+                    }));
+    table.checkSerialResult(merge, job.commitWithoutBatchId().version());
   }
 
   @Test
@@ -297,13 +347,17 @@ class RowChangeJobTest {
   }
 
   private Job createJob(Merge merge, RedoPolicy policy, IntConsumer roundListener) {
-    MergeEngine engine = table.createEngine(merge, -1, Integer.MAX_VALUE, false);
     return new RowChangeJob(
         table.getTable(),
         "merge",
         policy,
-        transaction ->
-            new MergeStatement(engine, EXECUTION, Predicates.alwaysFalse(), roundListener));
+        transaction -> createStatement(merge, EXECUTION, roundListener));
+  }
+
+  private MergeStatement createStatement(
+      Merge merge, Execution execution, IntConsumer roundListener) {
+    MergeEngine engine = table.createEngine(merge, -1, Integer.MAX_VALUE, false);
+    return new MergeStatement(engine, execution, Predicates.alwaysFalse(), roundListener);
   }
 
   private List<DataFile> scanFiles() {

@@ -169,6 +169,7 @@ public final class ServerMetrics {
           case ACCEPTED -> response.getAccepted().getDuplicate() ? "duplicate" : "committed";
           case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
           case RETRY_AFTER_MS -> "delayed";
+          case PREVIEW -> "previewed";
           case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
         };
     commits.labelValues(table, outcome).inc();

@@ -20,6 +20,9 @@ final class SparkExecution implements Execution, AutoCloseable {
   /** A broadcast source exists in about four copies, and several statements may run at once. */
   private static final int HEAP_TO_BROADCAST_RATIO = 16;
 
+  /** A shuffle's requests grow with the square of its block count, so no block has only one row. */
+  private static final int MIN_BLOCK_BYTE_COUNT = 4 << 10;
+
   private final JavaSparkContext context =
       JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext());
   private final Queue<Broadcast<?>> broadcasts = new ConcurrentLinkedQueue<>();
@@ -45,6 +48,11 @@ final class SparkExecution implements Execution, AutoCloseable {
         heapByteCount / HEAP_TO_BROADCAST_RATIO,
         maxResultByteCount > 0 ? maxResultByteCount / 2 : Long.MAX_VALUE,
         SQLConf.get().maxBroadcastTableSizeInBytes());
+  }
+
+  @Override
+  public long getBlockByteCount() {
+    return Math.max(MIN_BLOCK_BYTE_COUNT, Execution.super.getBlockByteCount());
   }
 
   @Override

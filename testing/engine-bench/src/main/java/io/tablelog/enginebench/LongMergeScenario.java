@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.SparkSession;
 
 /**
- * One SQL merge of every file, beside appends and compaction. Its executors are killed, its driver
+ * One SQL merge of every file, beside appends and maintenance. Its executors are killed, its driver
  * is paused, and its batch is run again both during the pause and after the commit.
  */
 final class LongMergeScenario {
@@ -93,8 +93,6 @@ final class LongMergeScenario {
       writerProcesses.add(
           startWorker("writers-" + writerProcesses.size(), assignment, WRITER_CLASS_PATH));
     }
-    Process compaction = archive.startCompaction(deployment);
-    processes.register(() -> compaction.destroyForcibly().onExit().join());
 
     start = Instant.now();
     for (WorkerProcess process : writerProcesses) {

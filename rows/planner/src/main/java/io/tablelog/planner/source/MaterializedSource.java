@@ -26,9 +26,9 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
    * Scans the source of {@code statement}, if it has one, and keeps it in memory if it fits and
    * otherwise in the table's store.
    */
-  public static MaterializedSource materializeSource(Statement statement, TableWrite write) {
+  public static MaterializedSource materializeSource(
+      Statement statement, Execution execution, TableWrite write) {
     RowEngine engine = statement.getEngine();
-    Execution execution = statement.getExecution();
     InsertPartitioner partitioner = new InsertPartitioner(engine, write.getDefinition());
     Source source = statement.findSource().orElse(null);
     if (source == null) {

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Action;
 import io.tablelog.planner.engine.Prefetcher;
@@ -37,7 +36,7 @@ public final class MatchTask implements AutoCloseable {
   private final StatementPlan plan;
   private final TaskSource source;
   private final int prefetchCount;
-  private final TableReader reader;
+  private final FileOpener opener;
   private final List<ExaminedFile> files;
   private final RowOutput output;
 
@@ -80,12 +79,17 @@ public final class MatchTask implements AutoCloseable {
   private record OpenRows(JoinCursor cursor, RowIdCursor rowIds) {}
 
   /** Creates a task that reads ahead on up to {@code coreCount} cores. */
-  public MatchTask(StatementPlan plan, TaskSource source, List<FileChange> changes, int coreCount) {
+  public MatchTask(
+      StatementPlan plan,
+      TaskSource source,
+      FileOpener opener,
+      List<FileChange> changes,
+      int coreCount) {
     this.plan = plan;
     this.source = source;
     this.prefetchCount = coreCount * Prefetcher.getCountPerCore(plan.engine().getTableStore());
-    this.reader = plan.createReader();
-    this.files = ExaminedFile.readVectors(reader, changes);
+    this.opener = opener;
+    this.files = ExaminedFile.readVectors(opener.getReader(), changes);
     this.output = new RowOutput(plan, true);
   }
 
@@ -93,7 +97,7 @@ public final class MatchTask implements AutoCloseable {
   public Effects examineRows() {
     MovedRows movedRows =
         new MovedRows(
-            reader,
+            opener.getReader(),
             filterFiles(file -> file.change.moveVersion() != 0 && !file.vanished.isEmpty()));
     List<DataFile> selectableFiles =
         filterFiles(file -> !file.appeared.isEmpty()).stream()
@@ -141,7 +145,7 @@ public final class MatchTask implements AutoCloseable {
     RoaringBitmap positions = portion.positions();
     DataFile dataFile = file.change.getFile();
 
-    TargetFile target = TargetFile.openFile(reader, dataFile);
+    TargetFile target = opener.openFile(dataFile);
     KeyMatches keyMatches = KeyMatches.findMatches(plan, portion.lookup().get(), target, positions);
     RoaringBitmap selected =
         plan.certainlySelected().mustMatch(dataFile) ? positions : selectRows(target, positions);
@@ -201,7 +205,7 @@ public final class MatchTask implements AutoCloseable {
     processFiles(
         file -> RoaringBitmap.and(file.vanished, file.matched),
         portion -> {
-          TargetFile target = TargetFile.openFile(reader, portion.file().change.getFile());
+          TargetFile target = opener.openFile(portion.file().change.getFile());
           RoaringBitmap positions = portion.positions();
           return new JoinCursor(
               plan.engine(),

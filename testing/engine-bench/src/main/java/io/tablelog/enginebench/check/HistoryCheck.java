@@ -19,7 +19,11 @@ public final class HistoryCheck {
 
   /** Like the other form, for a run of {@code jobs}. */
   public static List<String> findViolations(
-      Settings settings, List<Job> jobs, List<Sample> samples, List<Commit> history, RowDigest digest) {
+      Settings settings,
+      List<Job> jobs,
+      List<Sample> samples,
+      List<Commit> history,
+      RowDigest digest) {
     List<String> violations = new ArrayList<>();
     for (Job job : jobs) {
       String name = job.getName();

@@ -1,8 +1,8 @@
 package io.tablelog.enginebench.worker;
 
-import io.tablelog.enginebench.workload.Settings;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.Settings;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.Consumer;
