@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.index.ScanResult;
