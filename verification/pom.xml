@@ -23,5 +23,10 @@
       <artifactId>tablelog-client</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tablelog.testing</groupId>
+      <artifactId>tablelog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -184,7 +184,9 @@ public final class AsyncTable {
   public CompletableFuture<VersionPage<HistoryEntry>> readHistory(
       long afterVersion, long throughVersion) {
     return Failures.callTranslated(
-        () -> new ChangeReader(session).readHistory(afterVersion, throughVersion));
+        () ->
+            new ChangeReader(session, /* acceptsRedacted= */ true)
+                .readHistory(afterVersion, throughVersion));
   }
 
   /** Returns the first page of {@link Table#readChanges}. */
@@ -198,7 +200,8 @@ public final class AsyncTable {
                   : getSnapshot(Duration.ZERO).thenApply(head -> head.bindPredicate(predicate));
           return bound.thenCompose(
               filter ->
-                  new ChangeReader(session).readChanges(afterVersion, throughVersion, filter));
+                  new ChangeReader(session, /* acceptsRedacted= */ true)
+                      .readChanges(afterVersion, throughVersion, filter));
         });
   }
 

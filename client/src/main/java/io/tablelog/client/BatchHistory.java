@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Looks up committed batches, and decides whether a request is a retry: it is if it has the writer
  * id, batch number, source id and operation of a commit. The commit loop compares the first three.
- * The operation is only in the original log entry, which is immutable and never deleted, so the
- * client compares it afterwards.
+ * The operation is only in the original log entry, which is never deleted, so the client compares
+ * it afterwards.
  */
 final class BatchHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchHistory.class);
@@ -98,6 +99,7 @@ final class BatchHistory {
                 .setTable(table)
                 .setAfterVersion(version - 1)
                 .setThroughVersion(version)
+                .setAcceptsRedacted(true)
                 .build())
         .thenCompose(
             page -> {
@@ -105,7 +107,8 @@ final class BatchHistory {
               // The files of a creation follow its create entry.
               long dataVersion = entry.hasCreate() ? version + 1 : version;
               String original = entry.getOperation();
-              if (!removeComment(original).equals(removeComment(operation))) {
+              if (!LogRedaction.removeComment(original)
+                  .equals(LogRedaction.removeComment(operation))) {
                 throw new OperationMismatchException(
                     "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"
                         .formatted(
@@ -137,9 +140,5 @@ final class BatchHistory {
               }
               return new Committed(version, true, restore.isPresent());
             });
-  }
-
-  private static String removeComment(String operation) {
-    return operation.split(":", 2)[0];
   }
 }

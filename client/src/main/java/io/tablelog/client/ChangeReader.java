@@ -13,6 +13,7 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +29,19 @@ final class ChangeReader {
   private static final int PAGE_FILE_COUNT = 200_000;
 
   private static final int LOAD_CONCURRENCY = 8;
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final TableSession session;
+  private final boolean acceptsRedacted;
 
+  /** Creates a reader that fails with VERSION_UNAVAILABLE where entries are redacted. */
   ChangeReader(TableSession session) {
+    this(session, /* acceptsRedacted= */ false);
+  }
+
+  ChangeReader(TableSession session, boolean acceptsRedacted) {
     this.session = session;
+    this.acceptsRedacted = acceptsRedacted;
   }
 
   CompletableFuture<VersionPage<HistoryEntry>> readHistory(long afterVersion, long throughVersion) {
@@ -46,8 +55,20 @@ final class ChangeReader {
 
   CompletableFuture<VersionPage<Change>> readChanges(
       long afterVersion, long throughVersion, BoundPredicate predicate) {
-    return readEntries(afterVersion, throughVersion, predicate)
-        .thenCompose(page -> loadChanges(page, predicate));
+    return readChanges(afterVersion, throughVersion, predicate, 1);
+  }
+
+  /** Erasure may delete a staged list or the baseline after a page has named it. */
+  private CompletableFuture<VersionPage<Change>> readChanges(
+      long afterVersion, long throughVersion, BoundPredicate predicate, int attemptCount) {
+    return Futures.recoverFailure(
+        readEntries(afterVersion, throughVersion, predicate, /* confirmsHead= */ attemptCount > 1)
+            .thenCompose(page -> loadChanges(page, predicate)),
+        DamagedPartException.class,
+        damage ->
+            attemptCount < MAX_ATTEMPT_COUNT
+                ? readChanges(afterVersion, throughVersion, predicate, attemptCount + 1)
+                : CompletableFuture.failedFuture(damage));
   }
 
   CompletableFuture<VersionPage<Change>> loadChanges(
@@ -58,6 +79,12 @@ final class ChangeReader {
             ? page.getThroughVersion()
             : entries.get(entries.size() - 1).getEntry().getVersion();
     return Futures.mapConcurrently(entries, LOAD_CONCURRENCY, entry -> loadChange(entry, predicate))
+        .thenCompose(
+            changes ->
+                page.hasBaseline()
+                    ? RedactedChanges.resolveFiles(
+                        changes, page.getBaseline(), predicate, session.getParts())
+                    : completedFuture(changes))
         .thenApply(
             changes ->
                 new VersionPage<>(
@@ -91,6 +118,11 @@ final class ChangeReader {
 
   CompletableFuture<ChangesResponse> readEntries(
       long afterVersion, long throughVersion, BoundPredicate predicate) {
+    return readEntries(afterVersion, throughVersion, predicate, /* confirmsHead= */ false);
+  }
+
+  private CompletableFuture<ChangesResponse> readEntries(
+      long afterVersion, long throughVersion, BoundPredicate predicate, boolean confirmsHead) {
     checkArgument(
         0 <= afterVersion && afterVersion <= throughVersion,
         "afterVersion=%s must be from 0 to throughVersion=%s",
@@ -104,6 +136,8 @@ final class ChangeReader {
     ChangesRequest.Builder request =
         ChangesRequest.newBuilder()
             .setTable(session.getName())
+            .setAcceptsRedacted(acceptsRedacted)
+            .setConfirmsHead(confirmsHead)
             .setAfterVersion(startVersion)
             .setThroughVersion(throughVersion);
     if (!predicate.equals(BoundPredicate.ALWAYS_TRUE)) {

@@ -73,7 +73,7 @@ final class RestoreHistory {
         () ->
             scannedVersion >= lastUnlistedVersion
                 ? completedFuture(false)
-                : new ChangeReader(session)
+                : new ChangeReader(session, /* acceptsRedacted= */ true)
                     .readEntries(scannedVersion, lastUnlistedVersion, BoundPredicate.ALWAYS_TRUE)
                     .thenAccept(this::addRestores)
                     .thenApply(unused -> true));

@@ -103,6 +103,7 @@ final class FaultInjector {
         long sequence = loop.random.nextLong(2 * simulation.cluster.model.getSequence() + 2);
         putObject("log_hint", Long.toString(sequence).getBytes(US_ASCII));
         putObject("log_pack_" + sequence / 16 % 16, new byte[loop.random.nextInt(64)]);
+        simulation.cluster.model.erasure.hasDamagedPack = true;
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tablelog.verification;
 
+import com.google.common.collect.Lists;
 import io.tablelog.client.BatchId;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.engine.Verification;
@@ -20,6 +21,10 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     try {
       checkProgress(cluster);
       checkGarbage(cluster);
+      if (simulation.settings.erasureRatio() > 0 && cluster.model.format.isUpgraded()) {
+        checkErasure(cluster);
+        checkRecovery(cluster);
+      }
     } catch (CompletionException failure) {
       throw new AssertionError("progress: an operation failed without faults", failure.getCause());
     }
@@ -61,6 +66,39 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     }
     loop.awaitResult(client.catalog().close());
     client.node().crashNode();
+  }
+
+  private void checkErasure(Cluster cluster) {
+    CleanupOptions options =
+        CleanupOptions.DEFAULT
+            .withDefaultRetention(Duration.ZERO)
+            .withFullSweep(true)
+            .withErasesNow(true);
+    cluster.loop.awaitResult(cluster.startClient("final-eraser", false).runCleanup(options));
+    cluster.model.erasure.checkErasure();
+    cluster.loop.advanceTime(Duration.ZERO);
+  }
+
+  /** Checks the files and the batches of a redacted log that has lost every checkpoint. */
+  private void checkRecovery(Cluster cluster) {
+    EventLoop loop = cluster.loop;
+    List<String> checkpointKeys = cluster.model.protection.listAllCheckpointKeys();
+    cluster
+        .storage
+        .objects
+        .deleteObjects(Lists.transform(checkpointKeys, key -> StoredTable.PREFIX + key))
+        .join();
+    CheckedTable table =
+        loop.awaitResult(CheckedTable.loadTable(cluster, cluster.startClient("recovery", false)));
+    loop.awaitResult(table.planScan(RowFilter.ALL, Duration.ZERO));
+    loop.awaitResult(table.planScan(RowFilter.matchIds(0, 10), Duration.ZERO));
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      long number = loop.random.nextLong(table.incarnation, cluster.model.getHead().number()) + 1;
+      BatchId batch = cluster.model.getVersion(number).batch();
+      if (!batch.isGenerated()) {
+        loop.awaitResult(table.checkBatchLookup(batch));
+      }
+    }
   }
 
   /** Checks that cleanup closes every abandoned lease and leaves only protected objects. */

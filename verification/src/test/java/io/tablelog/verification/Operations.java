@@ -10,6 +10,7 @@ import io.tablelog.client.Change;
 import io.tablelog.client.ScanPlan;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.PrimitiveType;
@@ -289,6 +290,10 @@ final class Operations {
                   .forEach(live -> files.add(live.file()));
               for (Change change : page.items()) {
                 change.removedFiles().forEach(files::remove);
+                if (change.isRedacted()) {
+                  Set<DataFile> removed = new TreeSet<>(change.removedFiles());
+                  files.removeIf(file -> removed.contains(FileRedaction.redactFile(file)));
+                }
                 files.addAll(change.addedFiles());
               }
               ReferenceModel.Version last = cluster.model.getVersion(page.throughVersion());

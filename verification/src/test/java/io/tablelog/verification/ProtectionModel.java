@@ -1,5 +1,6 @@
 package io.tablelog.verification;
 
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
@@ -37,7 +38,9 @@ final class ProtectionModel {
   private final StoredTable stored;
   private final List<Version> versions;
   private final Map<Long, Lease> openLeases = new HashMap<>();
-  private final Set<String> stagedKeys = new HashSet<>();
+
+  /** For each staged part, the log object that named it. */
+  private final Map<String, Long> stagingSequences = new HashMap<>();
 
   /** For each checkpoint object, the log object that superseded its last checkpoint. */
   private final Map<String, Long> supersedingSequences = new HashMap<>();
@@ -48,6 +51,8 @@ final class ProtectionModel {
   private Retention retention = Retention.getDefaultInstance();
   private final Set<Long> openedLeaseIds = new HashSet<>();
   private long keptLeaseId;
+  private final Set<String> committedPaths = new HashSet<>();
+  private Baseline baseline = Baseline.getDefaultInstance();
 
   ProtectionModel(EventLoop loop, StoredTable stored, List<Version> versions) {
     this.loop = loop;
@@ -74,9 +79,13 @@ final class ProtectionModel {
     return checkpointKeys;
   }
 
+  List<String> listAllCheckpointKeys() {
+    return List.copyOf(supersedingSequences.keySet());
+  }
+
   void applyRecord(long sequence, LogRecord record) {
     switch (record.getKindCase()) {
-      case ENTRY -> applyEntry(record.getEntry());
+      case ENTRY -> applyEntry(sequence, record.getEntry());
       case OPEN_LEASE -> openLease(record.getOpenLease(), openedLeaseIds.size() + 1L);
       case OPEN_TYPED_LEASE -> openTypedLease(record.getOpenTypedLease());
       case RENEW_LEASE -> renewLease(record.getRenewLease().getLeaseId());
@@ -85,6 +94,7 @@ final class ProtectionModel {
       case PUBLISH_EXPORT -> publishExport(record.getPublishExport());
       case KEEP_LEASE -> keptLeaseId = record.getKeepLease().getLeaseId();
       case RETAIN -> applyRetention(record.getRetain());
+      case PUBLISH_BASELINE -> publishBaseline(record.getPublishBaseline());
       default -> {}
     }
   }
@@ -92,6 +102,7 @@ final class ProtectionModel {
   void checkAddition(String path) {
     if (path.startsWith("data/")) {
       renewLease(parseLeaseId(path));
+      committedPaths.add(path);
     }
   }
 
@@ -110,17 +121,27 @@ final class ProtectionModel {
           ? "an export"
           : "";
     }
-    if (!key.startsWith("data/") && !key.startsWith("metadata/")) {
+
+    if (!key.startsWith("data/") && !key.startsWith("metadata/") && !key.startsWith("baseline/")) {
       return "the protocol";
     }
     long leaseId = parseLeaseId(key);
-    if (!openedLeaseIds.contains(leaseId) || openLeases.containsKey(leaseId)) {
+    String stagedKey = key.replaceFirst("\\..*", "");
+    boolean isCommitted = committedPaths.contains(key) || stagingSequences.containsKey(stagedKey);
+    if (!isCommitted && (!openedLeaseIds.contains(leaseId) || openLeases.containsKey(leaseId))) {
       return "an open lease";
     }
-    if (stagedKeys.contains(key)) {
-      return "a log entry";
+    if (key.startsWith("baseline/")) {
+      return leaseId == baseline.getLeaseId() ? "the current baseline" : "";
     }
-    if (supersedingSequences.getOrDefault(key, -1L) >= retention.getSequence()) {
+    if (stagingSequences.containsKey(stagedKey)) {
+      boolean isRedacted =
+          stored.readLogObject(stagingSequences.get(stagedKey)).body().hasRedaction();
+      return isRedacted && key.equals(stagedKey) ? "" : "a log entry";
+    }
+    long supersedingSequence = supersedingSequences.getOrDefault(key, -1L);
+    if (supersedingSequence >= retention.getSequence()
+        && supersedingSequence > baseline.getFirstCheckpointSequence()) {
       return "the checkpoint of a retained version";
     }
     return versions.subList((int) retention.getVersion(), versions.size()).stream()
@@ -129,10 +150,10 @@ final class ProtectionModel {
         : "";
   }
 
-  private void applyEntry(Entry entry) {
+  private void applyEntry(long sequence, Entry entry) {
     DataChange change = entry.getData();
     for (FileSet files : List.of(change.getAdded(), change.getRemoved())) {
-      files.getPartsList().forEach(part -> stagedKeys.add(part.getKey()));
+      files.getPartsList().forEach(part -> stagingSequences.put(part.getKey(), sequence));
       files.getPartsList().forEach(part -> renewLease(parseLeaseId(part.getKey())));
     }
     if (change.getKind() == DataChange.Kind.RESTORE) {
@@ -213,6 +234,12 @@ final class ProtectionModel {
     long leaseId = parseLeaseId(checkpointKeys.get(0));
     renewLease(leaseId);
     openLeases.remove(leaseId);
+  }
+
+  private void publishBaseline(Baseline published) {
+    baseline = published;
+    renewLease(published.getLeaseId());
+    openLeases.remove(published.getLeaseId());
   }
 
   private void applyRetention(Retention decision) {

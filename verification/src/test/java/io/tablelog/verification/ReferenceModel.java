@@ -82,6 +82,7 @@ final class ReferenceModel {
 
   final ProtectionModel protection;
   final FormatModel format;
+  final ErasureModel erasure;
   private final EventLoop loop;
   private final StoredTable stored;
   private final FileModel fileModel;
@@ -105,6 +106,8 @@ final class ReferenceModel {
     this.protection = new ProtectionModel(loop, stored, versions);
     this.format = new FormatModel(loop);
     this.fileModel = new FileModel(loop, stored, protection, format);
+    this.erasure = new ErasureModel(loop, storage, stored, versions);
+    storage.overwriteListener = key -> erasure.checkWrite(StoredTable.removePrefix(key));
     storage.creationListener = this::handleCreation;
     storage.deletionListener = key -> protection.checkDeletion(StoredTable.removePrefix(key));
   }
@@ -198,12 +201,14 @@ final class ReferenceModel {
   private void handleCreation(String fullKey) {
     String key = StoredTable.removePrefix(fullKey);
     if (!key.startsWith("log/")) {
+      erasure.checkWrite(key);
       return;
     }
     loop.checkInvariant(
         key.equals(LogFile.getKey(++sequence)), "the log has a hole or a repeat", key);
     try {
-      LogObject object = stored.readLogObject(sequence).body();
+      LogFile file = stored.readLogObject(sequence);
+      LogObject object = file.body();
       for (LogRecord record : object.getRecordsList()) {
         loop.traceEvent(() -> "log " + sequence + ": " + StoredTable.describeRecord(record));
         if (record.hasEntry()) {
@@ -213,6 +218,7 @@ final class ReferenceModel {
         format.applyRecord(record, getHead().number());
       }
       format.checkObject(object);
+      erasure.applyObject(file);
       for (InboxReceipt receipt : object.getInboxReceiptsList()) {
         loop.checkInvariant(
             receiptIds.add(receipt.getRequestId()), "a stored request landed twice", sequence);

@@ -54,6 +54,7 @@ final class SimulatedStorage {
   Consumer<Runnable> heldRequestListener = effect -> {};
 
   Consumer<String> creationListener = key -> {};
+  Consumer<String> overwriteListener = key -> {};
   Consumer<String> deletionListener = key -> {};
   Duration clockOffset = Duration.ZERO;
   boolean unavailable;

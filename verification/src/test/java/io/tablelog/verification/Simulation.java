@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 /** One seeded run: servers, workers and cleaners under faults, and then the final checks. */
 final class Simulation {
   private static final List<StepLimits> STEP_LIMITS =
-      List.of(StepLimits.DEFAULT, new StepLimits(1, 1, 1, 1), new StepLimits(4, 2, 3, 2));
+      List.of(StepLimits.DEFAULT, new StepLimits(1, 1, 1, 1, 3), new StepLimits(4, 2, 3, 2, 20));
 
   final Cluster cluster;
   final SimulationSettings settings;
@@ -87,6 +87,7 @@ final class Simulation {
     }
     statistics.add("exports", cluster.model.protection.countExports());
     statistics.add("inbox receipts", cluster.model.countReceipts());
+    statistics.add("redactions", cluster.model.erasure.countRedactions());
     statistics.add("versions", (int) cluster.model.getHead().number());
     return this;
   }
@@ -159,7 +160,11 @@ final class Simulation {
   }
 
   private CompletableFuture<Void> runCleanup(Cluster.Client client) {
-    CleanupOptions options = settings.createCleanupOptions().withFullSweep(loop.drawChance(0.1));
+    CleanupOptions options =
+        settings
+            .createCleanupOptions()
+            .withFullSweep(loop.drawChance(0.1))
+            .withErasesNow(loop.drawChance(settings.erasureRatio()));
     if (loop.drawChance(0.4)) {
       return CompletableFuture.completedFuture(null);
     }

@@ -21,6 +21,7 @@ import java.util.List;
  * @param storesRetention whether only the table's property has the retention, and no cleaner
  * @param requestFaultRatio the share of storage and server requests that get a fault
  * @param stepFaultRatio the chance that a process pauses or crashes before any one task
+ * @param erasureRatio the share of cleanup passes that erase at once
  */
 record SimulationSettings(
     Duration tick,
@@ -35,7 +36,8 @@ record SimulationSettings(
     List<Operations.Kind> operations,
     List<FaultInjector.Kind> faults,
     double requestFaultRatio,
-    double stepFaultRatio) {
+    double stepFaultRatio,
+    double erasureRatio) {
 
   static SimulationSettings drawSettings(EventLoop loop) {
     Duration tick = loop.drawChance(0.25) ? Duration.ofMinutes(2) : Duration.ofSeconds(3);
@@ -65,7 +67,8 @@ record SimulationSettings(
             .filter(kind -> hasFaults && loop.drawChance(0.5))
             .toList(),
         hasFaults ? loop.drawElement(List.of(0.0, 0.003, 0.02, 0.1)) : 0,
-        hasFaults ? loop.drawElement(List.of(0.0, 0.0003, 0.002)) : 0);
+        hasFaults ? loop.drawElement(List.of(0.0, 0.0003, 0.002)) : 0,
+        loop.drawElement(List.of(0.0, 0.0, 0.2, 1.0)));
   }
 
   TableDefinition createDefinition() {

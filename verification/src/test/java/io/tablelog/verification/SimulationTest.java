@@ -26,6 +26,7 @@ class SimulationTest {
             "expired leases",
             "exports",
             "inbox receipts",
+            "redactions",
             "upgraded tables",
             "version 1 tables",
             "CommitConflictException",

@@ -44,12 +44,19 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
   @Override
   public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
     return sendRequest(
-        Method.PUT, key, () -> storage.objects.replaceIfMatch(key, bytes, expectedEtag));
+        Method.PUT, key, () -> completedFuture(replaceObject(key, bytes, expectedEtag)));
   }
 
   @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
-    return sendRequest(Method.PUT, key, () -> storage.objects.putObject(key, bytes));
+    return sendRequest(
+        Method.PUT,
+        key,
+        () ->
+            storage
+                .objects
+                .putObject(key, bytes)
+                .thenRun(() -> storage.overwriteListener.accept(key)));
   }
 
   /** Deletes each key by a request of its own, so that a fault can interrupt the list. */
@@ -103,6 +110,14 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
       storage.creationListener.accept(key);
     }
     return result;
+  }
+
+  private boolean replaceObject(String key, byte[] bytes, String expectedEtag) {
+    boolean isReplaced = storage.objects.replaceIfMatch(key, bytes, expectedEtag).join();
+    if (isReplaced) {
+      storage.overwriteListener.accept(key);
+    }
+    return isReplaced;
   }
 
   private CompletableFuture<Void> deleteObject(String key) {

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import io.tablelog.core.batch.BatchRuns;
+import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.CheckpointManifest;
+import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.part.PartCache;
@@ -12,6 +14,10 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,6 +58,33 @@ final class SpillingReplay {
             MAX_TAIL_BYTE_COUNT);
   }
 
+  /** Rebuilds the batches of the start, which is a baseline, from the log objects up to it. */
+  CompletableFuture<Void> loadBatches() {
+    List<BatchRecord> records = new ArrayList<>();
+    return log.visitRange(
+            1,
+            state.getSequence(),
+            () -> readAheadCount,
+            file -> {
+              adjustReadAhead(file);
+              file.getEntries()
+                  .forEach(
+                      entry ->
+                          records.add(TableVersion.createBatchRecord(entry, state.getHeader())));
+              boolean isFull = (long) BYTES_PER_RECORD * records.size() >= maxTailByteCount;
+              return isFull || file.getSequence() == state.getSequence()
+                  ? spillBatches(records)
+                  : completedFuture(true);
+            })
+        .thenRun(
+            () -> {
+              if (!Manifests.hasMatchingDigests(state.base().manifest())) {
+                throw new CorruptLogException(
+                    state.getSequence(), "has another batch digest than the entries up to it");
+              }
+            });
+  }
+
   /** Applies the log objects through {@code sequence}. */
   CompletableFuture<TableState> replayLog(long sequence) {
     return log.visitRange(state.getSequence() + 1, sequence, () -> readAheadCount, this::applyFile)
@@ -65,9 +98,32 @@ final class SpillingReplay {
     boolean isFull =
         state.tail().getByteCount() + BYTES_PER_RECORD * tailRecordCount >= maxTailByteCount;
     return isFull && state.getSequence() < publishedSequence
-        ? CheckpointWriter.writeParts(state, PartWriter.createSpillWriter(parts), false)
+        ? CheckpointWriter.writeParts(
+                state,
+                PartWriter.createSpillWriter(parts),
+                /* rewriteAll= */ false,
+                /* compactsFiles= */ false)
             .thenApply(this::rebaseState)
         : completedFuture(true);
+  }
+
+  private CompletableFuture<Boolean> spillBatches(List<BatchRecord> records) {
+    Checkpoint base = state.base();
+    return base.batches()
+        .writeCheckpoint(List.copyOf(records), PartWriter.createSpillWriter(parts), false)
+        .thenApply(
+            batches -> {
+              records.clear();
+              List<String> obsoleteKeys =
+                  new ArrayList<>(BatchRuns.listPartKeys(base.manifest().getBatches()));
+              obsoleteKeys.removeAll(Set.copyOf(BatchRuns.listPartKeys(batches)));
+              return rebaseState(
+                  base.manifest().toBuilder()
+                      .setBatches(batches)
+                      .clearObsoleteKeys()
+                      .addAllObsoleteKeys(obsoleteKeys)
+                      .build());
+            });
   }
 
   /** Sizes the read-ahead so that objects like the recent ones take as much memory as the tail. */

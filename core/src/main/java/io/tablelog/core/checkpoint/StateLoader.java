@@ -2,17 +2,18 @@ package io.tablelog.core.checkpoint;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.batch.BatchRuns;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
+import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.Checkpoint;
-import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.TableState;
 import java.util.Optional;
 import java.util.Set;
@@ -38,8 +39,10 @@ public final class StateLoader {
 
   /** Makes later loads avoid {@code checkpoint}, and every other one with the damaged part. */
   public void markDamaged(CheckpointReference checkpoint, DamagedPartException damage) {
-    damagedManifestKeys.add(checkpoint.getManifest().getKey());
-    damagedPartKeys.add(damage.getKey());
+    if (checkpoint.hasManifest()) {
+      damagedManifestKeys.add(checkpoint.getManifest().getKey());
+      damagedPartKeys.add(damage.getKey());
+    }
   }
 
   public boolean isDamaged(CheckpointReference checkpoint) {
@@ -57,12 +60,15 @@ public final class StateLoader {
    */
   public CompletableFuture<TableState> loadState(long sequence, long maxPublishSequence) {
     if (maxPublishSequence <= 0) {
-      return replayWithSpills(TableState.createEmpty(parts), sequence);
+      return replayFromBaseline(sequence);
     }
     return log.readFile(maxPublishSequence)
         .thenCompose(
             file -> {
               CheckpointReference reference = file.body().getCheckpoint();
+              if (reference.getSequence() < log.getBaseline().getSequence()) {
+                return replayFromBaseline(sequence);
+              }
               // Doubling the distance passes any run of deleted checkpoints in few steps.
               long olderSequence = reference.getSequence() - (sequence - maxPublishSequence);
               return (maxPublishSequence == sequence || reference.getSequence() == 0
@@ -97,6 +103,29 @@ public final class StateLoader {
                             replayLog(
                                 TableState.restoreState(checkpoint.get(), file, parts), sequence))
                     .thenApply(Optional::of));
+  }
+
+  /**
+   * Returns the state at {@code sequence} built on {@code baseline}. It lacks the batches up to the
+   * baseline, so it serves only reads of files.
+   */
+  public CompletableFuture<TableState> loadWithoutBatches(Baseline baseline, long sequence) {
+    return Baselines.readManifest(baseline.getManifest(), parts)
+        .thenCombine(
+            log.readFile(baseline.getSequence()),
+            (manifest, file) -> {
+              if (!Manifests.matchesLogFile(manifest, file)) {
+                throw new CorruptLogException(file.getSequence(), "does not match its baseline");
+              }
+              Checkpoint base =
+                  new Checkpoint(
+                      CheckpointReference.getDefaultInstance(),
+                      manifest,
+                      BatchRuns.createEmpty(parts),
+                      parts);
+              return TableState.restoreState(base, file, parts);
+            })
+        .thenCompose(start -> replayLog(start, sequence));
   }
 
   /** Reads a manifest and checks it against the log's digest. Returns empty if it is damaged. */
@@ -153,6 +182,30 @@ public final class StateLoader {
         });
   }
 
+  /** Uses no checkpoint: the files come from the baseline, if any, and the batches from the log. */
+  private CompletableFuture<TableState> replayFromBaseline(long sequence) {
+    if (sequence == 0) {
+      return completedFuture(TableState.createEmpty(parts));
+    }
+    return log.readFile(sequence)
+        .thenCompose(
+            file -> {
+              Baseline baseline = log.getBaseline();
+              if (baseline.getSequence() == 0) {
+                return replayWithSpills(TableState.createEmpty(parts), sequence);
+              }
+              if (baseline.getSequence() > sequence) {
+                throw new RedactedLogException(sequence);
+              }
+              long publishedSequence = file.body().getCheckpoint().getSequence();
+              return loadWithoutBatches(baseline, baseline.getSequence())
+                  .thenApply(start -> new SpillingReplay(log, parts, start, publishedSequence))
+                  .thenCompose(
+                      replay ->
+                          replay.loadBatches().thenCompose(unused -> replay.replayLog(sequence)));
+            });
+  }
+
   /** Replays in bounded memory up to the checkpoint that is current at {@code sequence}. */
   private CompletableFuture<TableState> replayWithSpills(TableState start, long sequence) {
     if (sequence == start.getSequence()) {
@@ -174,17 +227,9 @@ public final class StateLoader {
   }
 
   private static Optional<CheckpointManifest> verifyManifest(byte[] bytes, LogFile file) {
-    CheckpointManifest manifest;
-    try {
-      manifest = CheckpointManifest.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
-      return Optional.empty();
-    }
-    ControlState state = ControlState.restoreState(manifest.getHeader(), manifest.getLeasesList());
-    return manifest.getSequence() == file.getSequence()
-            && state.matchesDigests(file.body())
-            && Manifests.hasMatchingDigests(manifest)
-        ? Optional.of(manifest)
-        : Optional.empty();
+    return Manifests.parseManifest(bytes)
+        .filter(
+            manifest ->
+                Manifests.matchesLogFile(manifest, file) && Manifests.hasMatchingDigests(manifest));
   }
 }

@@ -7,13 +7,12 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.Retention;
-import io.tablelog.core.log.InboxSlots;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,9 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 public final class Cleaner {
   private static final Duration VERSION_SWEEP_INTERVAL = Duration.ofSeconds(5);
-
-  /** Emptying a newer slot would be safe, but could delay a waiting writer. */
-  private static final Duration MIN_INBOX_SLOT_AGE = Duration.ofSeconds(10);
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** A finished sweep of versions, and the full sweep of the same snapshot. */
   private record VersionSweep(Retention retention, FullSweep fullSweep) {}
@@ -69,13 +66,33 @@ public final class Cleaner {
     ObjectDeleter deleter = new ObjectDeleter(engine.getStore(), options.dryRun());
     CleanupContext context =
         new CleanupContext(engine, committer, tableName, scheduler, options, stepLimits, deleter);
-    return engine
-        .confirmHead()
-        .thenCompose(
-            state ->
-                state.getSequence() == 0
-                    ? completedFuture(deleter.createResult(0, 0))
-                    : new Cleaner(context, state.getHeader().getRetention()).cleanTable(state));
+    return attemptPass(context, 1);
+  }
+
+  /** A concurrent pass can redact a staged list after this one has read the entry that names it. */
+  private static CompletableFuture<CleanupResult> attemptPass(
+      CleanupContext context, int attemptCount) {
+    TableEngine engine = context.engine();
+    CompletableFuture<CleanupResult> result =
+        engine
+            .confirmHead()
+            .thenCompose(
+                state ->
+                    state.getSequence() == 0
+                        ? completedFuture(context.deleter().createResult(0, 0))
+                        : new Cleaner(context, state.getHeader().getRetention()).cleanTable(state));
+    return Futures.recoverFailure(
+        result,
+        DamagedPartException.class,
+        damage ->
+            engine
+                .confirmHead()
+                .thenCompose(
+                    head ->
+                        head.getHeader().getErasure().hasBaseline()
+                                && attemptCount < MAX_ATTEMPT_COUNT
+                            ? attemptPass(context, attemptCount + 1)
+                            : CompletableFuture.failedFuture(damage)));
   }
 
   /** Rejects a retention that is too short before any lease is marked. */
@@ -106,8 +123,16 @@ public final class Cleaner {
                           : advanceRetentionAtHead()
                               .thenCompose(snapshot -> deleteGarbage(snapshot, expiry)));
     }
-    return retention.thenApply(
-        retained -> context.deleter().createResult(retained.getVersion(), expiry.join().size()));
+    return retention
+        .thenCompose(retained -> eraseValues(policy).thenApply(unused -> retained))
+        .thenApply(
+            retained ->
+                context.deleter().createResult(retained.getVersion(), expiry.join().size()));
+  }
+
+  private CompletableFuture<Void> eraseValues(RetentionPolicy policy) {
+    CleanupSnapshot snapshot = CleanupSnapshot.of(engine.findState().orElseThrow());
+    return new Eraser(context, policy.schedule(), snapshot).eraseValues();
   }
 
   private CompletableFuture<CleanupSnapshot> advanceRetentionAtHead() {
@@ -194,19 +219,13 @@ public final class Cleaner {
   private CompletableFuture<Retention> finishSweep(VersionSweep sweep) {
     CompletableFuture<Void> fullSweep = completedFuture(null);
     if (context.options().fullSweep()) {
-      fullSweep = sweep.fullSweep().sweepAll().thenCompose(unused -> sweepInbox());
+      fullSweep = sweep.fullSweep().sweepAll();
     } else if (!sweep.retention().equals(initialRetention)) {
-      fullSweep = sweep.fullSweep().sweepIfDue().thenCompose(unused -> sweepInbox());
+      fullSweep = sweep.fullSweep().sweepIfDue().thenCompose(unused -> context.sweepInbox());
+    } else if (engine.getLog().getBaseline().hasManifest()) {
+      // A late upload, or an object that a sweep kept by chance, must leave an idle table too.
+      fullSweep = sweep.fullSweep().sweepIfDue();
     }
     return fullSweep.thenApply(unused -> sweep.retention());
-  }
-
-  /** A slot holds paths and statistics, which must not outlast the versions that have them. */
-  private CompletableFuture<Void> sweepInbox() {
-    if (context.options().dryRun()) {
-      return completedFuture(null);
-    }
-    Instant cutoff = context.scheduler().getWallTime().minus(MIN_INBOX_SLOT_AGE);
-    return InboxSlots.clearSlots(engine.getStore(), cutoff);
   }
 }

@@ -18,16 +18,20 @@ import java.util.stream.Stream;
  * @param dryRun whether to report the garbage without writing or deleting anything
  * @param fullSweep whether to list all closed leases, even if no full sweep is due
  * @param leaseGrace the time between marking and closing a lease, at most half of its timeout
+ * @param erasesNow whether to erase the values of all expired versions from the metadata in this
+ *     pass, instead of by the table's erasure deadline
  */
 public record CleanupOptions(
     Optional<Duration> retention,
     Optional<Duration> defaultRetention,
     boolean dryRun,
     boolean fullSweep,
-    Duration leaseGrace) {
+    Duration leaseGrace,
+    boolean erasesNow) {
+
   public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   public static final CleanupOptions DEFAULT =
-      new CleanupOptions(Optional.empty(), Optional.empty(), false, false, Duration.ofSeconds(20));
+      new CleanupOptions(Optional.empty(), false, false, Duration.ofSeconds(20));
 
   public CleanupOptions {
     Stream.concat(retention.stream(), defaultRetention.stream())
@@ -39,27 +43,33 @@ public record CleanupOptions(
   /** Creates options without a {@code defaultRetention}. */
   public CleanupOptions(
       Optional<Duration> retention, boolean dryRun, boolean fullSweep, Duration leaseGrace) {
-    this(retention, Optional.empty(), dryRun, fullSweep, leaseGrace);
+    this(retention, Optional.empty(), dryRun, fullSweep, leaseGrace, /* erasesNow= */ false);
   }
 
   public CleanupOptions withRetention(Duration value) {
-    return new CleanupOptions(Optional.of(value), defaultRetention, dryRun, fullSweep, leaseGrace);
+    return new CleanupOptions(
+        Optional.of(value), defaultRetention, dryRun, fullSweep, leaseGrace, erasesNow);
   }
 
   public CleanupOptions withDefaultRetention(Duration value) {
-    return new CleanupOptions(retention, Optional.of(value), dryRun, fullSweep, leaseGrace);
+    return new CleanupOptions(
+        retention, Optional.of(value), dryRun, fullSweep, leaseGrace, erasesNow);
   }
 
   public CleanupOptions withDryRun(boolean value) {
-    return new CleanupOptions(retention, defaultRetention, value, fullSweep, leaseGrace);
+    return new CleanupOptions(retention, defaultRetention, value, fullSweep, leaseGrace, erasesNow);
   }
 
   public CleanupOptions withFullSweep(boolean value) {
-    return new CleanupOptions(retention, defaultRetention, dryRun, value, leaseGrace);
+    return new CleanupOptions(retention, defaultRetention, dryRun, value, leaseGrace, erasesNow);
   }
 
   public CleanupOptions withLeaseGrace(Duration value) {
-    return new CleanupOptions(retention, defaultRetention, dryRun, fullSweep, value);
+    return new CleanupOptions(retention, defaultRetention, dryRun, fullSweep, value, erasesNow);
+  }
+
+  public CleanupOptions withErasesNow(boolean value) {
+    return new CleanupOptions(retention, defaultRetention, dryRun, fullSweep, leaseGrace, value);
   }
 
   /** Returns the retention of a pass, which may be longer than the table's but not shorter. */

@@ -3,6 +3,7 @@ package io.tablelog.core.cleanup;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.Erasure;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Retention;
 import io.tablelog.core.log.TableFormats;
@@ -25,13 +26,19 @@ record CleanupSnapshot(TableState state, Retention retention, List<Lease> assume
   }
 
   static CompletableFuture<CleanupSnapshot> readHead(TableEngine engine) {
-    return engine
-        .confirmHead()
-        .thenApply(head -> new CleanupSnapshot(head, head.getHeader().getRetention(), List.of()));
+    return engine.confirmHead().thenApply(CleanupSnapshot::of);
+  }
+
+  static CleanupSnapshot of(TableState state) {
+    return new CleanupSnapshot(state, state.getHeader().getRetention(), List.of());
   }
 
   CleanupProgress getProgress() {
     return state.getHeader().getCleanupProgress();
+  }
+
+  Erasure getErasure() {
+    return state.getHeader().getErasure();
   }
 
   boolean isClosed(long leaseId) {

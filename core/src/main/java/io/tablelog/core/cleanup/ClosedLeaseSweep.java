@@ -10,7 +10,6 @@ import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.format.Retention;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ConsumedUploads;
@@ -23,13 +22,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Lists each lease that closed since the last pass. Deletes its orphans, and its removed files that
- * earlier passes skipped because it was open.
- */
+/** Lists each lease that closed since the last pass, and deletes its orphans. */
 final class ClosedLeaseSweep {
   /** Listings are slow, and thousands of writers close about a hundred leases a second. */
   private static final int CONCURRENT_LEASE_COUNT = 256;
+
+  /** The orphans among the commits of a longer part of the log are left to the full sweep. */
+  private static final int MAX_SEARCHED_OBJECT_COUNT = 1 << 16;
 
   /** A lease's objects, split by whether a record consumed their upload. */
   private record Listing(Lease lease, List<ObjectInfo> consumedData, List<ObjectInfo> unconsumed) {
@@ -73,8 +72,7 @@ final class ClosedLeaseSweep {
         LogRecord.newBuilder()
             .setRecordCleanup(CleanupProgress.newBuilder().setSweptSequence(throughSequence));
     return Futures.mapConcurrently(pendingLeases, CONCURRENT_LEASE_COUNT, this::listLease)
-        .thenCompose(
-            listings -> deleteOrphans(listings).thenCompose(unused -> deleteSkippedFiles(listings)))
+        .thenCompose(this::deleteOrphans)
         .thenCompose(unused -> context.commitRecord(progress))
         .thenRun(pendingLeases::clear);
   }
@@ -90,7 +88,10 @@ final class ClosedLeaseSweep {
         .thenApply(
             unused -> {
               // The usual case needs no keys, and a backlog of large commits would fill the heap.
-              boolean needsKeys = !listing.matchesDigest() || mayHaveSkippedFiles(lease);
+              boolean needsKeys =
+                  !listing.matchesDigest()
+                      && lease.getLastCommitSequence() - lease.getFirstCommitSequence()
+                          < MAX_SEARCHED_OBJECT_COUNT;
               return needsKeys ? listing : new Listing(lease, List.of(), listing.unconsumed());
             });
   }
@@ -166,34 +167,6 @@ final class ClosedLeaseSweep {
             context.visitFiles(
                 entry.getData().getAdded(),
                 added -> added.listObjectPaths().forEach(orphans::remove)));
-  }
-
-  private CompletableFuture<Void> deleteSkippedFiles(List<Listing> listings) {
-    Retention deletedThrough = snapshot.getProgress().getDeletedThrough();
-    Set<String> keys = new HashSet<>();
-    long firstSequence = deletedThrough.getSequence() + 1;
-    for (Listing listing : listings) {
-      if (!listing.consumedData().isEmpty() && mayHaveSkippedFiles(listing.lease())) {
-        listing.consumedData().forEach(object -> keys.add(object.key()));
-        firstSequence = Math.min(firstSequence, listing.lease().getFirstCommitSequence());
-      }
-    }
-    RemovedFiles removed =
-        new RemovedFiles(context, snapshot, new RetainedVectors(context, snapshot), keys::contains);
-    return chain
-        .visitObjects(
-            firstSequence,
-            deletedThrough.getSequence(),
-            file -> {
-              removed.addRemovals(file, 0, deletedThrough.getVersion());
-              return removed.loadRemovals();
-            })
-        .thenCompose(unused -> removed.deleteFiles());
-  }
-
-  private boolean mayHaveSkippedFiles(Lease lease) {
-    return lease.getFirstCommitSequence()
-        <= snapshot.getProgress().getDeletedThrough().getSequence();
   }
 
   private static boolean usesAnyLease(Entry entry, Set<Long> leaseIds) {

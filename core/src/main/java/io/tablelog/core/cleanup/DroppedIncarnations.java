@@ -3,6 +3,7 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
@@ -11,6 +12,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds the last state of dropped incarnations, whose retention property still applies. */
 record DroppedIncarnations(TableEngine engine) {
+  /** Returns the definition of {@code head}, or else the dropped one, or else an empty one. */
+  CompletableFuture<TableDefinitionProto> findLastDefinition(TableHeader head) {
+    return head.hasDefinition()
+        ? completedFuture(head.getDefinition())
+        : findLastHeader(head).thenApply(last -> last.orElse(head).getDefinition());
+  }
+
   /**
    * Returns the last header of the incarnation that was most recently dropped at {@code header}, or
    * empty if there is none or its versions have expired.

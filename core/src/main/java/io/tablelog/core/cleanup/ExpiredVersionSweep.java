@@ -3,7 +3,6 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
-import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.PublishCheckpoint;
@@ -12,9 +11,7 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -77,9 +74,7 @@ final class ExpiredVersionSweep {
   }
 
   private Step createStep() {
-    return new Step(
-        new RemovedFiles(context, snapshot, retainedVectors, snapshot::isUnderClosedLease),
-        new ArrayList<>());
+    return new Step(new RemovedFiles(context, snapshot, retainedVectors), new ArrayList<>());
   }
 
   private CompletableFuture<Void> visitObject(LogFile file) {
@@ -110,27 +105,20 @@ final class ExpiredVersionSweep {
         : completedFuture(null);
   }
 
-  /**
-   * Starts {@code nextStep}, and returns a future that completes when another step may start.
-   * Manifests are deleted after the parts of this and all earlier steps, because a resumed pass
-   * needs them to find those parts.
-   */
+  /** Starts {@code nextStep}, and returns a future that completes when another step may start. */
   private CompletableFuture<Void> startStep(Retention through) {
     Step step = nextStep;
     nextStep = createStep();
-    List<String> manifestKeys =
-        step.publications().stream()
-            .filter(PublishCheckpoint::hasPrevious)
-            .map(publication -> publication.getPrevious().getManifest().getKey())
-            .toList();
+    SupersededCheckpoints checkpoints =
+        new SupersededCheckpoints(context, snapshot, step.publications());
     // A drop does not list the files that it removes.
     long sweepVersion = dropVersion;
     deletion =
         step.removedFiles()
             .deleteFiles()
-            .thenCompose(unused -> deleteObsoleteParts(step.publications(), manifestKeys))
+            .thenCompose(unused -> checkpoints.deleteParts())
             .runAfterBoth(deletion, () -> {})
-            .thenCompose(unused -> deleteParts(manifestKeys))
+            .thenCompose(unused -> checkpoints.deleteManifests())
             .thenCompose(
                 unused ->
                     sweepVersion > 0
@@ -142,32 +130,5 @@ final class ExpiredVersionSweep {
     runningSteps.add(
         deletion.thenCompose(unused -> context.commitRecord(progress)).thenAccept(accepted -> {}));
     return runningSteps.size() < maxStepCount ? completedFuture(null) : runningSteps.remove();
-  }
-
-  private CompletableFuture<Void> deleteObsoleteParts(
-      List<PublishCheckpoint> publications, List<String> manifestKeys) {
-    return Futures.mapConcurrently(publications, CleanupContext.CONCURRENCY, this::readObsoleteKeys)
-        .thenCompose(
-            keyLists ->
-                deleteParts(
-                    keyLists.stream()
-                        .flatMap(List::stream)
-                        .filter(key -> !manifestKeys.contains(key))
-                        .toList()));
-  }
-
-  /** An absent manifest was processed by an earlier pass. Skipping one can only delete less. */
-  private CompletableFuture<List<String>> readObsoleteKeys(PublishCheckpoint publication) {
-    return context
-        .findManifest(publication.getCheckpoint())
-        .thenApply(
-            found ->
-                found.<List<String>>map(CheckpointManifest::getObsoleteKeysList).orElse(List.of()));
-  }
-
-  private CompletableFuture<Void> deleteParts(List<String> keys) {
-    Map<String, Long> byteCountsByKey = new LinkedHashMap<>();
-    keys.stream().filter(snapshot::isUnderClosedLease).forEach(key -> byteCountsByKey.put(key, 0L));
-    return context.deleter().deleteObjects(ObjectDeleter.Kind.CHECKPOINT_PART, byteCountsByKey);
   }
 }

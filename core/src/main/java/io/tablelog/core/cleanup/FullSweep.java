@@ -3,7 +3,6 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.partitioningBy;
 
-import com.google.common.primitives.Longs;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Lists every closed lease, to find the objects that arrived after their lease was swept and the
@@ -86,6 +84,7 @@ final class FullSweep {
             retained ->
                 (context.options().dryRun() ? completedFuture(start) : start.readLater(store))
                     .thenCompose(resumed -> sweepData(retained, start, resumed, version)))
+        .thenCompose(unused -> new ErasureSweep(context, snapshot).deleteLateCopies())
         .thenCompose(unused -> sweepMetadata())
         .thenCompose(
             summary ->
@@ -99,7 +98,8 @@ final class FullSweep {
     boolean isSufficient = version <= resumed.retentionVersion();
     sweptVersion =
         isSufficient && resumed.leaseId() > 0 ? resumed.retentionVersion() : Long.MAX_VALUE;
-    return listClosedLeases(Upload.DATA_PREFIX)
+    return context
+        .listClosedLeases(Upload.DATA_PREFIX, snapshot)
         .thenCompose(
             leaseIds -> {
               Map<Boolean, List<Long>> byIsListed =
@@ -128,7 +128,8 @@ final class FullSweep {
         .thenAccept(unused -> {});
   }
 
-  private CompletableFuture<byte[]> sweepMetadata() {
+  /** Lists only {@code metadata/}, and yields the summary for the next sweep. */
+  CompletableFuture<byte[]> sweepMetadata() {
     return MetadataGarbage.loadGarbage(context, snapshot)
         .thenCombine(
             store.getObject(MARKER_KEY),
@@ -137,21 +138,9 @@ final class FullSweep {
                     context, garbage, marker.map(StoredObject::bytes).orElse(new byte[0])))
         .thenCompose(
             sweep ->
-                listClosedLeases(Upload.METADATA_PREFIX)
+                context
+                    .listClosedLeases(Upload.METADATA_PREFIX, snapshot)
                     .thenCompose(ids -> sweep.sweepLeases(ids, snapshot.state().getSequence())));
-  }
-
-  /** Returns the ascending ids of the closed leases that have objects under {@code prefix}. */
-  private CompletableFuture<List<Long>> listClosedLeases(String prefix) {
-    return store
-        .listDirectories(prefix)
-        .thenApply(
-            names ->
-                names.stream()
-                    .flatMap(name -> Stream.ofNullable(Longs.tryParse(name)))
-                    .filter(snapshot::isClosed)
-                    .sorted()
-                    .toList());
   }
 
   private CompletableFuture<Void> deleteMatches(

@@ -19,11 +19,16 @@ import java.util.concurrent.CompletableFuture;
  * objects of the last one are still needed.
  *
  * @param oldestCheckpointKeys those objects, or empty if their manifest is unreadable
+ * @param redactedSequence the log objects up to this one refer only to the copies of staged parts
  */
-record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckpointKeys) {
+record MetadataGarbage(
+    long retainedSequence, Optional<Set<String>> oldestCheckpointKeys, long redactedSequence) {
   static CompletableFuture<MetadataGarbage> loadGarbage(
       CleanupContext context, CleanupSnapshot snapshot) {
-    long sequence = snapshot.retention().getSequence();
+    long sequence =
+        Math.max(
+            snapshot.retention().getSequence(),
+            snapshot.getErasure().getBaseline().getFirstCheckpointSequence() + 1);
     CompletableFuture<Optional<Set<String>>> keys =
         sequence <= 1
             ? completedFuture(Optional.empty())
@@ -32,7 +37,10 @@ record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckp
                 .getLog()
                 .readFile(sequence - 1)
                 .thenCompose(file -> listKeys(context, file.body().getCheckpoint()));
-    return keys.thenApply(loaded -> new MetadataGarbage(sequence, loaded));
+    return keys.thenApply(
+        loaded ->
+            new MetadataGarbage(
+                sequence, loaded, snapshot.getErasure().getProgress().getRedactedSequence()));
   }
 
   /** Returns whether {@code key} is garbage, given the log object that closed its {@code lease}. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.index.StagedRedaction;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectInfo;
@@ -17,12 +18,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 
 /**
- * The part of a full sweep that lists {@code metadata/}. Staged file lists are permanent, so an
- * object is judged by the log object that closed its lease. To limit how far back that search goes,
- * each sweep hands the next a digest of each lease that holds only permanent objects. A wrong
- * digest can delay a deletion, and cannot cause one.
+ * The part of a full sweep that lists {@code metadata/}. Staged file lists, or their redacted
+ * copies, are permanent, so an object is judged by the log object that closed its lease. To limit
+ * how far back that search goes, each sweep hands the next a digest of each lease that holds only
+ * permanent objects. A wrong digest can delay a deletion, and cannot cause one.
  */
 final class MetadataSweep {
   private static final long MIN_SEQUENCES_PER_SEARCH = 16;
@@ -109,11 +111,24 @@ final class MetadataSweep {
     }
     List<ObjectInfo> orphans = new ArrayList<>();
     List<ObjectInfo> kept = new ArrayList<>();
-    objects.forEach(
-        object -> (garbage.containsKey(object.key(), lease, closure) ? orphans : kept).add(object));
+    // A delayed upload can store a staged part again after its redaction has deleted it.
+    Set<String> copiedKeys =
+        objects.stream()
+            .flatMap(object -> StagedRedaction.findOriginalKey(object.key()).stream())
+            .collect(Collectors.toSet());
+    boolean isRedacted = lease.getLastCommitSequence() <= garbage.redactedSequence();
+    for (ObjectInfo object : objects) {
+      boolean isGarbage =
+          garbage.containsKey(object.key(), lease, closure)
+              || (isRedacted && copiedKeys.contains(object.key()));
+      (isGarbage ? orphans : kept).add(object);
+    }
     if (!kept.isEmpty()
         && kept.stream()
-            .noneMatch(object -> MetadataGarbage.belongsToCheckpoint(object.key(), closure))) {
+            .noneMatch(
+                object ->
+                    copiedKeys.contains(object.key())
+                        || MetadataGarbage.belongsToCheckpoint(object.key(), closure))) {
       permanentDigests.add(computeDigest(kept));
     }
     return context.deleter().deleteOrphans(orphans);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
@@ -14,10 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
  * Collects the files and vectors that entries removed, and deletes the objects that no retained
@@ -27,35 +25,28 @@ final class RemovedFiles {
   private record Removal(long version, long byteCount, boolean isVector) {}
 
   private final CleanupContext context;
-  private final Predicate<String> isEligible;
+
   private final Map<String, Removal> removalsByPath = new LinkedHashMap<>();
   private final RetainedVectors retainedVectors;
   private final List<Entry> unloadedEntries = new ArrayList<>();
-  private final SortedSet<Long> restoreSequences;
+  private final List<Long> restoreSequences;
   private long fileCount;
 
-  /** The caller adds every chain object from its first up to the snapshot's cleanup progress. */
-  RemovedFiles(
-      CleanupContext context,
-      CleanupSnapshot snapshot,
-      RetainedVectors retainedVectors,
-      Predicate<String> isEligible) {
+  RemovedFiles(CleanupContext context, CleanupSnapshot snapshot, RetainedVectors retainedVectors) {
     this.retainedVectors = retainedVectors;
     this.context = context;
-    this.isEligible = isEligible;
-    this.restoreSequences = new TreeSet<>(snapshot.state().getHeader().getRestoreSequencesList());
+
+    this.restoreSequences = snapshot.state().getHeader().getRestoreSequencesList();
   }
 
-  /** Returns the number of added removals, eligible or not. */
+  /** Returns the number of added removals, also those of imported files. */
   long getFileCount() {
     return fileCount;
   }
 
   /** Adds the removals of {@code file}'s entries in (afterVersion, throughVersion], without I/O. */
   void addRemovals(LogFile file, long afterVersion, long throughVersion) {
-    if (!listRestores(file).isEmpty()) {
-      restoreSequences.add(file.getSequence());
-    }
+
     for (Entry entry : file.getEntries()) {
       FileSet removed = entry.getData().getRemoved();
       long version = entry.getVersion();
@@ -66,15 +57,10 @@ final class RemovedFiles {
     }
   }
 
-  /** Reads the added removals, and keeps only the eligible paths in memory. */
-  CompletableFuture<Void> loadRemovals() {
-    return CleanupContext.runInOrder(unloadedEntries, this::loadEntry)
-        .thenRun(unloadedEntries::clear);
-  }
-
   /** Deletes the files of all added removals. */
   CompletableFuture<Void> deleteFiles() {
-    return loadRemovals()
+    return CleanupContext.runInOrder(unloadedEntries, this::loadEntry)
+        .thenRun(unloadedEntries::clear)
         .thenCompose(unused -> removalsByPath.isEmpty() ? completedFuture(null) : deleteLoaded());
   }
 
@@ -95,12 +81,12 @@ final class RemovedFiles {
 
   private void addFile(DataFile removed, long version, Set<String> addedPaths) {
     String path = removed.getPhysicalPath();
-    if (!addedPaths.contains(path) && isEligible.test(path)) {
+    if (!addedPaths.contains(path) && isOwned(path)) {
       removalsByPath.put(path, new Removal(version, removed.getByteCount(), /* isVector= */ false));
     }
     removed
         .findDeletionVector()
-        .filter(vector -> isEligible.test(vector.path()))
+        .filter(vector -> isOwned(vector.path()))
         .ifPresent(
             vector ->
                 removalsByPath.put(
@@ -108,7 +94,7 @@ final class RemovedFiles {
   }
 
   private CompletableFuture<Void> deleteLoaded() {
-    return CleanupContext.runInOrder(List.copyOf(restoreSequences), this::excludeRestoredFiles)
+    return CleanupContext.runInOrder(restoreSequences, this::excludeRestoredFiles)
         .thenCompose(unused -> excludeRetainedVectors())
         .thenCompose(
             unused ->
@@ -154,6 +140,13 @@ final class RemovedFiles {
                 (unused, removal) -> removal.version() < restore.getVersion() ? null : removal);
           }
         });
+  }
+
+  /**
+   * An owned file goes even while its lease is open, because its upload cannot be committed again.
+   */
+  private static boolean isOwned(String path) {
+    return Upload.parseKey(path).isPresent();
   }
 
   private static List<Entry> listRestores(LogFile file) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.index.FileIndex;
@@ -96,7 +97,7 @@ final class RetainedFiles {
   }
 
   private CompletableFuture<Void> addIndex(FileIndex index) {
-    return context.visitFiles(index, this::addFile);
+    return index.visitFiles(StatisticsSelection.NONE, this::addFile);
   }
 
   private void addFile(DataFile file) {

@@ -2,6 +2,7 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.service.ServiceException;
@@ -53,9 +54,10 @@ final class RetainedVectors {
       return completedFuture(path -> hasVectors);
     }
     Set<String> paths = new HashSet<>();
-    return context
+    return version
+        .files()
         .visitFiles(
-            version.files(),
+            StatisticsSelection.NONE,
             file -> file.findDeletionVector().ifPresent(vector -> paths.add(vector.path())))
         .thenApply(unused -> paths::contains);
   }

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds the oldest version that the retention period or a lease's pin still protects. */
 record RetentionPolicy(
-    LogReader log, DroppedIncarnations dropped, StoreClock clock, Duration period) {
+    LogReader log, DroppedIncarnations dropped, StoreClock clock, ErasureSchedule schedule) {
   /**
    * Returns the policy of a pass over {@code state}, and stores a retention that the pass chooses.
    * Fails with {@link IllegalArgumentException} if that is shorter than the table's property.
@@ -26,11 +26,7 @@ record RetentionPolicy(
     TableEngine engine = context.engine();
     CleanupOptions options = context.options();
     DroppedIncarnations dropped = new DroppedIncarnations(engine);
-    TableHeader head = state.getHeader();
-    CompletableFuture<TableHeader> lastDefined =
-        head.hasDefinition()
-            ? completedFuture(head)
-            : dropped.findLastHeader(head).thenApply(last -> last.orElse(head));
+
     Duration chosenPeriod =
         options
             .retention()
@@ -40,13 +36,14 @@ record RetentionPolicy(
     return StoredRetention.readRetention(engine.getStore())
         .thenCompose(stored -> stored.raisePeriod(engine.getStore(), chosenPeriod))
         .thenCombine(
-            lastDefined,
-            (stored, header) ->
+            dropped.findLastDefinition(state.getHeader()),
+            (stored, definition) ->
                 new RetentionPolicy(
                     engine.getLog(),
                     dropped,
                     new StoreClock(context, state.getSequence()),
-                    options.resolveRetention(header.getDefinition(), stored.period())));
+                    ErasureSchedule.of(
+                        definition, options.resolveRetention(definition, stored.period()))));
   }
 
   /** Returns a decision that advances the retention of {@code state}, if one is due. */
@@ -61,7 +58,7 @@ record RetentionPolicy(
     if (maximumVersion < nextVersion) {
       return completedFuture(Optional.empty());
     }
-    return findNewestOldVersion(state, nextVersion, period)
+    return findNewestOldVersion(state, nextVersion, schedule.retention())
         .thenCompose(
             oldVersion -> protectDroppedVersions(state, nextVersion, state.getHeader(), oldVersion))
         .thenCompose(

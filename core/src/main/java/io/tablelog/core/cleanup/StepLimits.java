@@ -8,7 +8,9 @@ package io.tablelog.core.cleanup;
  * @param checkpointCount the superseded checkpoints in one such step
  * @param leaseCount the closed leases in one step
  * @param pageCount the pages that a full sweep lists between two writes of its progress
+ * @param objectCount the log objects in one step of redaction
  */
-public record StepLimits(int fileCount, int checkpointCount, int leaseCount, int pageCount) {
-  public static final StepLimits DEFAULT = new StepLimits(100_000, 1000, 2000, 256);
+public record StepLimits(
+    int fileCount, int checkpointCount, int leaseCount, int pageCount, int objectCount) {
+  public static final StepLimits DEFAULT = new StepLimits(100_000, 1000, 2000, 256, 1024);
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.time.Duration;
@@ -117,8 +118,22 @@ final class StoreClock {
 
   /** Rounds up, because S3 truncates modification times to seconds. */
   private CompletableFuture<Instant> readStoreTime(long sequence) {
-    return readModificationTime(LogFile.getKey(sequence))
+    return readCreationTime(sequence)
         .thenApply(time -> time.get(ChronoField.NANO_OF_SECOND) == 0 ? time.plusSeconds(1) : time);
+  }
+
+  /** Redaction changes an object's modification time, and records the original one. */
+  private CompletableFuture<Instant> readCreationTime(long sequence) {
+    LogReader log = context.engine().getLog();
+    CompletableFuture<Instant> modified = readModificationTime(LogFile.getKey(sequence));
+    return sequence > log.getBaseline().getSequence()
+        ? modified
+        : modified.thenCombine(
+            log.readFile(sequence),
+            (time, file) ->
+                file.body().hasRedaction()
+                    ? Instant.ofEpochMilli(file.body().getRedaction().getOriginalModifiedMs())
+                    : time);
   }
 
   private CompletableFuture<Instant> readWriterTime(long sequence) {

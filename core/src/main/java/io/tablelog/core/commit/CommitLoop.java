@@ -199,7 +199,7 @@ public final class CommitLoop {
       LogWriter.Attempt attempt = writer.createLogFile(object);
       follower.prepareLogFile(attempt.proposed(), round.finishTransition());
       entriesInFlight = round.getEntries();
-      creation = attempt.winner();
+      creation = attempt.winner().thenCompose(follower::skipIfRedacted);
     } catch (RuntimeException failure) {
       creation = CompletableFuture.failedFuture(failure);
     }

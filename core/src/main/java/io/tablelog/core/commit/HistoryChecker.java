@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
@@ -78,7 +79,9 @@ public final class HistoryChecker {
 
   /** Returns whether {@link #checkHistory} has anything to do for {@code commit}. */
   static boolean isNeeded(LoadedCommit commit) {
-    return commit.record().hasRetain() || !commit.readSet().isEmpty();
+    return commit.record().hasRetain()
+        || commit.record().hasPublishBaseline()
+        || !commit.readSet().isEmpty();
   }
 
   /** Checks a request against the known state, continuing from {@code previous} if there is one. */
@@ -86,6 +89,9 @@ public final class HistoryChecker {
       CommitRequest request, LoadedCommit commit, @Nullable Result previous) {
     if (commit.record().hasRetain()) {
       return checkRetention(commit.record().getRetain());
+    }
+    if (commit.record().hasPublishBaseline()) {
+      return checkBaseline(commit.record().getPublishBaseline());
     }
     CompletableFuture<TableState> current =
         follower.getState().getVersion() < request.getReadVersion()
@@ -132,6 +138,20 @@ public final class HistoryChecker {
                         }));
   }
 
+  private CompletableFuture<Result> checkBaseline(Baseline baseline) {
+    return log.findFile(baseline.getSequence())
+        .thenCombine(
+            probe.confirmHead(),
+            (file, state) -> {
+              requireCondition(
+                  file.isPresent() && file.get().body().getVersion() == baseline.getVersion(),
+                  "sequence=%d does not end with version=%d",
+                  baseline.getSequence(),
+                  baseline.getVersion());
+              return new Result(state.getSequence(), state.getVersion(), null);
+            });
+  }
+
   private CompletableFuture<Optional<Refusal>> findRefusal(
       CommitRequest request, LoadedCommit commit, TableState state, @Nullable Result previous) {
     long readVersion = request.getReadVersion();
@@ -146,6 +166,10 @@ public final class HistoryChecker {
     Refusal dropped = RecordRules.checkIncarnation(incarnation, state.getHeader());
     if (dropped != null) {
       return completedFuture(Optional.of(dropped));
+    }
+    Refusal expired = ErasureRules.checkReadVersion(request, commit, state.getHeader());
+    if (expired != null) {
+      return completedFuture(Optional.of(expired));
     }
     if (previous != null) {
       return findConflict(commit.readSet(), previous.version(), state);

@@ -42,6 +42,9 @@ final class RecordRules {
       return checkCreation(request.getCreation(), commit, state);
     }
     Refusal refusal = checkRecord(commit, state, headSequence);
+    if (refusal == null) {
+      refusal = ErasureRules.checkReadVersion(request, commit, state.getHeader());
+    }
     return refusal == null && request.hasAlteration()
         ? checkAlter(request.getAlteration(), state.getHeader())
         : refusal;
@@ -70,6 +73,15 @@ final class RecordRules {
       case RETAIN -> checkRetention(record.getRetain(), state);
       case RECORD_CLEANUP ->
           checkProgress(record.getRecordCleanup(), state.getHeader(), headSequence);
+      case PUBLISH_BASELINE -> {
+        Refusal closed = checkOpen(record.getPublishBaseline().getLeaseId(), state);
+        yield closed != null
+            ? closed
+            : ErasureRules.checkBaseline(
+                record.getPublishBaseline(), state.getHeader(), headSequence);
+      }
+      case RECORD_ERASURE ->
+          ErasureRules.checkProgress(record.getRecordErasure(), state.getHeader());
       case UPGRADE_FORMAT ->
           FormatRules.checkUpgrade(record.getUpgradeFormat(), state.getHeader().getFormat());
       case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->

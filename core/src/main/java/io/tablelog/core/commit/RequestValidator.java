@@ -56,7 +56,7 @@ final class RequestValidator {
       case UPGRADE_FORMAT -> validateFormat(record.getUpgradeFormat());
       case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
           requireCondition(false, "The request has no record of a known kind");
-      case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP -> {}
+      case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP, PUBLISH_BASELINE, RECORD_ERASURE -> {}
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
@@ -20,7 +21,10 @@ import io.tablelog.core.state.TableState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Collects one page of entries from the log. Entries stay readable after retention. */
+/**
+ * Collects one page of entries from the log. Entries stay readable after retention, but those up to
+ * the baseline are redacted.
+ */
 final class ChangePage {
   private static final int FULL_BYTE_COUNT = 2 << 20;
   private static final int MAXIMUM_OBJECT_COUNT = 1024;
@@ -29,6 +33,7 @@ final class ChangePage {
   private final @Nullable BoundPredicate predicate;
   private final ChangesResponse.Builder response = ChangesResponse.newBuilder();
   private int byteCount;
+  private long lastRedactedSequence;
 
   private ChangePage(ChangesRequest request) {
     this.request = request;
@@ -63,11 +68,33 @@ final class ChangePage {
                   Math.min(head.getSequence(), first + objectCount - 1),
                   file -> completedFuture(page.addEntries(file)));
             })
-        .thenApply(unused -> page.response.build());
+        // A stale head does not name the baseline of an object that has just been redacted.
+        .thenCompose(
+            unused ->
+                page.lastRedactedSequence > log.getBaseline().getSequence()
+                    ? LogSearch.findHead(log, head.getSequence(), 1)
+                    : completedFuture(head.getSequence()))
+        .thenApply(unused -> page.buildResponse(log.getBaseline()));
+  }
+
+  private ChangesResponse buildResponse(Baseline baseline) {
+    if (request.getAfterVersion() >= baseline.getVersion()) {
+      return response.build();
+    }
+    if (!request.getAcceptsRedacted()) {
+      throw new ServiceException(
+          ServiceException.Code.VERSION_UNAVAILABLE,
+          "version=%d has expired, and the changes up to version %d are redacted"
+              .formatted(request.getAfterVersion(), baseline.getVersion()));
+    }
+    return response.setBaseline(baseline).build();
   }
 
   /** Returns whether the page needs more objects. */
   private boolean addEntries(LogFile file) {
+    if (file.body().hasRedaction()) {
+      lastRedactedSequence = file.getSequence();
+    }
     for (Entry entry : file.getEntries()) {
       if (entry.getVersion() > request.getAfterVersion() && !isComplete()) {
         Entry selected =

@@ -45,6 +45,20 @@ final class Checkpointer {
   /** Keeps checkpoint bytes under ten times the log bytes when a large table has small commits. */
   private static final int MAXIMUM_MANIFEST_BYTES_PER_TAIL_BYTE = 6;
 
+  /** The owner of a compacting checkpoint's lease, for which all other writers wait. */
+  private static final String COMPACTING_OWNER = "compacting checkpoint";
+
+  private static final Duration COMPACTING_PRIORITY_PERIOD =
+      REPAIR_RENEWAL_INTERVAL.multipliedBy(5);
+
+  private enum Mode {
+    /** Written only if it is still due once its lease is open. */
+    AUTOMATIC,
+    REQUESTED,
+    /** Rewrites the file index, so that it keeps nothing of removed files. */
+    COMPACTING
+  }
+
   private final LogFollower follower;
   private final LogReader log;
   private final StateLoader loader;
@@ -97,13 +111,18 @@ final class Checkpointer {
         && scheduler.getNanoTime() - nextAttemptNanos >= 0
         && isDue(state)
         && findEarliestWriter(state).isEmpty()) {
-      var unused = startCheckpoint(true);
+      var unused = startCheckpoint(Mode.AUTOMATIC);
     }
   }
 
   /** Writes a checkpoint of the head. Yields false if another writer published one first. */
   synchronized CompletableFuture<Boolean> writeAndPublish() {
-    return startCheckpoint(false);
+    return startCheckpoint(Mode.REQUESTED);
+  }
+
+  /** Like {@link #writeAndPublish}, but the checkpoint keeps nothing of removed files. */
+  synchronized CompletableFuture<Boolean> compactAndPublish() {
+    return startCheckpoint(Mode.COMPACTING);
   }
 
   /** Returns a future that completes when the running checkpoint and hint update have ended. */
@@ -118,11 +137,11 @@ final class Checkpointer {
         .thenCompose(unused -> LogHint.writeHint(store, sequence));
   }
 
-  private CompletableFuture<Boolean> startCheckpoint(boolean automatic) {
+  private CompletableFuture<Boolean> startCheckpoint(Mode mode) {
     CompletableFuture<Boolean> published =
         attempt
-            .thenComposeAsync(unused -> openLease(), scheduler)
-            .thenCompose(leaseId -> writeUnderLease(leaseId, automatic));
+            .thenComposeAsync(unused -> openLease(mode), scheduler)
+            .thenCompose(leaseId -> writeUnderLease(leaseId, mode));
     attempt =
         published.handle(
             (result, failure) -> {
@@ -167,29 +186,37 @@ final class Checkpointer {
     return state.getLeases().values().stream()
         .filter(
             lease ->
-                state.getSequence() - lease.getRenewedSequence() < settings.checkpointObjectCount())
+                state.getSequence() - lease.getRenewedSequence() < settings.checkpointObjectCount()
+                    || isCompacting(lease, state))
         .filter(lease -> LeaseHolders.getHolder(lease).getKind() == LeaseHolder.Kind.CHECKPOINT)
         .min(LeaseIds.OPENING_ORDER);
   }
 
-  private CompletableFuture<Long> openLease() {
+  /** On a fast log, incremental checkpoints would otherwise always publish first. */
+  private static boolean isCompacting(Lease lease, TableState state) {
+    return lease.getOwner().equals(COMPACTING_OWNER)
+        && Math.abs(state.position().timestampMs() - lease.getRenewedTimestampMs())
+            < COMPACTING_PRIORITY_PERIOD.toMillis();
+  }
+
+  private CompletableFuture<Long> openLease(Mode mode) {
     OpenLease.Builder lease =
         OpenLease.newBuilder()
-            .setOwner(LeaseHolders.CHECKPOINT_OWNER)
+            .setOwner(mode == Mode.COMPACTING ? COMPACTING_OWNER : LeaseHolders.CHECKPOINT_OWNER)
             .setTimeoutMs(settings.checkpointLeaseTimeout().toMillis());
     return committer
         .apply(LogRecord.newBuilder().setOpenLease(lease).build())
         .thenApply(response -> response.getAccepted().getLeaseId());
   }
 
-  private CompletableFuture<Boolean> writeUnderLease(long leaseId, boolean automatic) {
+  private CompletableFuture<Boolean> writeUnderLease(long leaseId, Mode mode) {
     AtomicLong uploadNumber = new AtomicLong();
     CompletableFuture<Boolean> published =
         follower
             .rebaseOnCheckpoint()
             .thenCompose(
                 unused ->
-                    automatic
+                    mode == Mode.AUTOMATIC
                             && (!isDue(follower.getState())
                                 || hasEarlierWriter(follower.getState(), leaseId))
                         ? completedFuture(false)
@@ -199,20 +226,24 @@ final class Checkpointer {
                             .runWithRecovery(
                                 state ->
                                     writeParts(
-                                        state, new Upload(leaseId, uploadNumber.incrementAndGet())))
+                                        state,
+                                        new Upload(leaseId, uploadNumber.incrementAndGet()),
+                                        mode))
                             .thenCompose(this::publishCheckpoint));
-    renewUntilDone(leaseId, published);
+    renewUntilDone(leaseId, mode, published);
     return published
         .handle((result, failure) -> Boolean.TRUE.equals(result))
         .thenCompose(
             closed -> closed ? published : releaseLease(leaseId).thenCompose(unused -> published));
   }
 
-  private CompletableFuture<PublishCheckpoint> writeParts(TableState state, Upload upload) {
+  private CompletableFuture<PublishCheckpoint> writeParts(
+      TableState state, Upload upload, Mode mode) {
     if (!state.hasCurrentBase() && !loader.isDamaged(state.getHeader().getCheckpoint())) {
       throw new StorageException("The current checkpoint has not been loaded yet", true);
     }
-    return CheckpointWriter.writeCheckpoint(state, new PartWriter(parts, upload));
+    return CheckpointWriter.writeCheckpoint(
+        state, new PartWriter(parts, upload), mode == Mode.COMPACTING);
   }
 
   private CompletableFuture<Boolean> publishCheckpoint(PublishCheckpoint publication) {
@@ -235,24 +266,26 @@ final class Checkpointer {
    * A repair rewrites every part. Frequent renewals make other processes wait for it: one whose
    * cache hides the damage would otherwise always publish first.
    */
-  private Duration chooseRenewalInterval() {
+  private Duration chooseRenewalInterval(Mode mode) {
     Duration interval = settings.checkpointLeaseTimeout().dividedBy(4);
     TableState state = follower.getState();
     boolean isRepair =
         loader.isDamaged(state.getHeader().getCheckpoint())
             && !loader.isDamaged(state.base().reference());
-    return isRepair ? Comparators.min(interval, REPAIR_RENEWAL_INTERVAL) : interval;
+    return isRepair || mode == Mode.COMPACTING
+        ? Comparators.min(interval, REPAIR_RENEWAL_INTERVAL)
+        : interval;
   }
 
-  private void renewUntilDone(long leaseId, CompletableFuture<Boolean> work) {
+  private void renewUntilDone(long leaseId, Mode mode, CompletableFuture<Boolean> work) {
     LogRecord renewal =
         LogRecord.newBuilder().setRenewLease(RenewLease.newBuilder().setLeaseId(leaseId)).build();
     Scheduler.Cancellable timer =
         scheduler.scheduleTask(
-            chooseRenewalInterval(),
+            chooseRenewalInterval(mode),
             () -> {
               var unused = committer.apply(renewal);
-              renewUntilDone(leaseId, work);
+              renewUntilDone(leaseId, mode, work);
             });
     Futures.observeOutcome(work, result -> timer.cancelTask(), failure -> timer.cancelTask());
   }

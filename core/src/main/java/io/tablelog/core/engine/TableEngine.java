@@ -27,6 +27,7 @@ import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableBackend;
+import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.ObjectStore;
@@ -145,7 +146,9 @@ public final class TableEngine implements TableBackend {
         context,
         execution ->
             reader
-                .reachVersion(request.getThroughVersion(), ChronoUnit.FOREVER.getDuration())
+                .reachVersion(
+                    request.getThroughVersion(),
+                    request.getConfirmsHead() ? Duration.ZERO : ChronoUnit.FOREVER.getDuration())
                 .thenComposeAsync(state -> ChangePage.readPage(request, state, log), execution));
   }
 
@@ -186,6 +189,12 @@ public final class TableEngine implements TableBackend {
                 .thenCompose(state -> versions.runAt(version, operation)));
   }
 
+  /** Runs {@code operation} as {@link VersionResolver#runAtSequence} does, with its failures. */
+  public <T> CompletableFuture<T> runAtSequence(
+      long sequence, Function<TableState, CompletableFuture<T>> operation) {
+    return versions.runAtSequence(sequence, operation);
+  }
+
   /** Loads the whole file index into the cache. */
   public CompletableFuture<Void> loadIndex() {
     return serveRequest(
@@ -200,6 +209,21 @@ public final class TableEngine implements TableBackend {
     return serveRequest(checkpointer::writeAndPublish);
   }
 
+  /**
+   * Like {@link #writeCheckpoint}, but the checkpoint keeps nothing of removed files, and its
+   * records are sent to {@code committer}.
+   */
+  public CompletableFuture<Boolean> compactCheckpoint(TableService committer) {
+    Function<LogRecord, CompletableFuture<CommitResponse>> commitAndFollow =
+        record ->
+            committer
+                .submitCommit(createCheckpointRequest(record))
+                .thenCompose(response -> probe.confirmHead().thenApply(head -> response));
+    return serveRequest(
+        new Checkpointer(follower, log, loader, parts, resources.settings(), commitAndFollow)
+            ::compactAndPublish);
+  }
+
   /** Returns a future that completes when the running checkpoint, if any, has ended. */
   public CompletableFuture<Void> awaitCheckpoint() {
     return checkpointer.awaitIdle();
@@ -210,8 +234,7 @@ public final class TableEngine implements TableBackend {
    * files.
    */
   public CompletableFuture<Verification> verifyTable(ImportedFiles importedFiles) {
-    return serveRequest(
-        () -> new TableVerifier(name, store, scheduler, importedFiles).verifyTable());
+    return serveRequest(() -> TableVerifier.verifyTable(name, store, scheduler, importedFiles));
   }
 
   public String getName() {
@@ -284,16 +307,16 @@ public final class TableEngine implements TableBackend {
   }
 
   private CompletableFuture<CommitResponse> commitCheckpointRecord(LogRecord record) {
-    return commitLoop.submitCommit(
-        CommitRequest.newBuilder()
-            .setTable(name)
-            .setRecord(record)
-            .setLeaseHolder(
-                LeaseHolder.newBuilder()
-                    .setKind(LeaseHolder.Kind.CHECKPOINT)
-                    .setHost(serverAddress))
-            .build(),
-        RequestContext.NONE);
+    return commitLoop.submitCommit(createCheckpointRequest(record), RequestContext.NONE);
+  }
+
+  private CommitRequest createCheckpointRequest(LogRecord record) {
+    return CommitRequest.newBuilder()
+        .setTable(name)
+        .setRecord(record)
+        .setLeaseHolder(
+            LeaseHolder.newBuilder().setKind(LeaseHolder.Kind.CHECKPOINT).setHost(serverAddress))
+        .build();
   }
 
   /**

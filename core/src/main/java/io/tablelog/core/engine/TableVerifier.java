@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
@@ -66,13 +68,15 @@ final class TableVerifier {
   private final Set<String> problems = new LinkedHashSet<>();
   private final Map<String, Expectation> unseenFiles = new TreeMap<>();
   private ControlState replayed = ControlState.EMPTY;
+  private Baseline baseline = Baseline.getDefaultInstance();
   private long replayedChecksum;
   private long version;
   private long sequence;
   private long fileCount;
 
   /** Uses caches of its own, so that it sees what is stored now. */
-  TableVerifier(String table, ObjectStore store, Scheduler scheduler, ImportedFiles importedFiles) {
+  private TableVerifier(
+      String table, ObjectStore store, Scheduler scheduler, ImportedFiles importedFiles) {
     this.importedFiles = importedFiles;
     log = new LogReader(table, store, new LogCache(CACHE_BYTE_COUNT));
     parts = new PartStore(store, new PartCache(CACHE_BYTE_COUNT), scheduler);
@@ -83,7 +87,35 @@ final class TableVerifier {
     probe = new HeadProbe(follower, scheduler);
   }
 
-  CompletableFuture<Verification> verifyTable() {
+  /** Checks the table, and again if a concurrent erasure may explain the problems that it finds. */
+  static CompletableFuture<Verification> verifyTable(
+      String table, ObjectStore store, Scheduler scheduler, ImportedFiles importedFiles) {
+    TableVerifier verifier = new TableVerifier(table, store, scheduler, importedFiles);
+    return verifier
+        .runChecks()
+        .thenCompose(
+            result ->
+                verifier
+                    .hasOutdatedProblems()
+                    .thenCompose(
+                        isOutdated ->
+                            isOutdated
+                                ? verifyTable(table, store, scheduler, importedFiles)
+                                : completedFuture(result)));
+  }
+
+  private CompletableFuture<Boolean> hasOutdatedProblems() {
+    return problems.isEmpty() || sequence == 0
+        ? completedFuture(false)
+        : probe
+            .confirmHead()
+            .handle(
+                (head, failure) ->
+                    failure == null
+                        && !head.getHeader().getErasure().getBaseline().equals(baseline));
+  }
+
+  private CompletableFuture<Verification> runChecks() {
     CompletableFuture<Void> checked =
         LogGaps.findMissingSequences(parts.getObjectStore(), MAXIMUM_PROBLEM_COUNT)
             .thenAccept(
@@ -109,6 +141,7 @@ final class TableVerifier {
   private CompletableFuture<TableState> checkIndex(TableState state) {
     version = state.getVersion();
     sequence = state.getSequence();
+    baseline = state.getHeader().getErasure().getBaseline();
     unseenFiles.clear();
     ByteString[] token = {ByteString.EMPTY};
     LiveFileChecker liveFiles = new LiveFileChecker(state.getHeader(), this::reportProblem);
@@ -144,6 +177,9 @@ final class TableVerifier {
   }
 
   private CompletableFuture<Boolean> checkObject(LogFile file, long oldestVersion) {
+    if (file.getSequence() <= baseline.getSequence()) {
+      return checkRedactableObject(file).thenApply(unused -> true);
+    }
     replayed = StateTransition.replayLogFile(replayed, replayedChecksum, file);
     replayedChecksum = file.checksum();
     List<Entry> removals =
@@ -163,6 +199,26 @@ final class TableVerifier {
                             Iterables.concat(lists)
                                 .forEach(removed -> expectFile(removed, entry.getVersion() - 1))))
         .thenApply(unused -> true);
+  }
+
+  /** The replay continues from the baseline, whose leases have their predicates. */
+  private CompletableFuture<Void> checkRedactableObject(LogFile file) {
+    replayed = StateTransition.replayWithoutDigests(replayed, replayedChecksum, file);
+    replayedChecksum = file.checksum();
+    if (file.getSequence() < baseline.getSequence()) {
+      return completedFuture(null);
+    }
+    return Baselines.verifyParts(baseline.getManifest(), parts)
+        .thenCompose(unused -> loader.loadWithoutBatches(baseline, baseline.getSequence()))
+        .thenAccept(
+            stored -> {
+              if (!stored.getHeader().equals(replayed.getHeader())) {
+                reportProblem(
+                    "The log objects up to sequence %d do not yield the baseline's state"
+                        .formatted(baseline.getSequence()));
+              }
+              replayed = stored.control();
+            });
   }
 
   private void expectFile(DataFile file, long lastVersion) {

@@ -377,6 +377,12 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return new DataFile(writer.toBytes(), 0, writer.length);
   }
 
+  /** Returns this identity with no statistics, and with the content hash of {@code original}. */
+  DataFile withContentHashOf(DataFile original) {
+    ByteWriter writer = original.beginOmission();
+    return withStatisticsOf(new DataFile(writer.toBytes(), 0, writer.length));
+  }
+
   StatisticsCursor seekStatistics() {
     ByteReader reader = new ByteReader(bytes, getIdentityEnd(), end);
     if (omitsStatistics()) {

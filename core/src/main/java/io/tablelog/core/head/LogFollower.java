@@ -98,6 +98,16 @@ public final class LogFollower {
   }
 
   /**
+   * Yields {@code file} once {@link #applyLogFile} accepts it, which needs a reload if it is
+   * redacted.
+   */
+  public CompletableFuture<LogFile> skipIfRedacted(LogFile file) {
+    return file.body().hasRedaction()
+        ? catchUp(INITIAL_WINDOW_SIZE).thenApply(unused -> file)
+        : completedFuture(file);
+  }
+
+  /**
    * Moves the state on to the newest published checkpoint, which frees the tail. The future never
    * fails; after a storage error, the next call tries again.
    */
@@ -172,7 +182,8 @@ public final class LogFollower {
     TableState current = state;
     CompletableFuture<Long> hint = LogHint.readHint(store);
     if (current == null) {
-      return hint.thenCompose(this::openLog);
+      return BaselineRetry.runReplay(
+          log, 0, () -> hint.thenCompose(this::openLog), this::reloadState);
     }
     return LogSearch.findHeadBeyondGaps(log, current.getSequence(), INITIAL_WINDOW_SIZE)
         .thenCompose(found -> hint.thenCompose(hinted -> followHint(found, hinted)))
@@ -217,6 +228,15 @@ public final class LogFollower {
   }
 
   private CompletableFuture<Void> advanceTo(long sequence) {
+    return BaselineRetry.runReplay(log, sequence, () -> replayTo(sequence), this::reloadState);
+  }
+
+  private CompletableFuture<Void> reloadState(long sequence) {
+    return BaselineRetry.runReplay(
+        log, sequence, () -> advanceFrom(Optional.empty(), sequence), this::reloadState);
+  }
+
+  private CompletableFuture<Void> replayTo(long sequence) {
     TableState current = state;
     if (current == null || sequence - current.getSequence() >= RELOAD_OBJECT_COUNT) {
       return advanceFrom(Optional.ofNullable(current), sequence);
@@ -298,13 +318,26 @@ public final class LogFollower {
         DamagedPartException.class,
         damage -> {
           if (current.base().reference().getSequence() == 0) {
-            // A staged file list is part of the log, and has no replacement.
-            throw damage;
+            return passBaseline(current, damage)
+                .thenCompose(unused -> runWithRecovery(operation, fallbackCount));
           }
           return recoverState(
                   current.base().reference(), damage, fallbackCount >= MAXIMUM_FALLBACK_COUNT)
               .thenCompose(unused -> runWithRecovery(operation, fallbackCount + 1));
         });
+  }
+
+  /**
+   * Handles the damage of a staged list or a baseline. Those are part of the log, and only a newer
+   * baseline replaces them.
+   */
+  private CompletableFuture<Void> passBaseline(TableState damaged, DamagedPartException damage) {
+    return LogSearch.findHead(log, getState().getSequence(), 1)
+        .thenCompose(
+            sequence ->
+                log.getBaseline().getSequence() > damaged.base().getSequence()
+                    ? rebuildState(sequence, /* replaysLog= */ false)
+                    : CompletableFuture.failedFuture(damage));
   }
 
   /** Replaces a state that is built on {@code damaged}. Concurrent calls share the work. */
@@ -319,9 +352,19 @@ public final class LogFollower {
     // A state that is merely old needs the newest checkpoint, because cleanup deleted its own.
     recovery =
         LogSearch.findHead(log, getState().getSequence(), 1)
-            .thenCompose(sequence -> loader.loadState(sequence, replaysLog ? 0 : sequence))
-            .thenCompose(this::replaceWhenCurrent);
+            .thenCompose(sequence -> rebuildState(sequence, replaysLog));
     return recovery;
+  }
+
+  private CompletableFuture<Void> rebuildState(long sequence, boolean replaysLog) {
+    return BaselineRetry.runReplay(
+        log,
+        sequence,
+        () ->
+            loader
+                .loadState(sequence, replaysLog ? 0 : sequence)
+                .thenCompose(this::replaceWhenCurrent),
+        head -> rebuildState(head, replaysLog));
   }
 
   private CompletableFuture<Void> replaceWhenCurrent(TableState loaded) {

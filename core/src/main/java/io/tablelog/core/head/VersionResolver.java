@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
@@ -26,7 +28,12 @@ public final class VersionResolver {
   /** After this many damaged checkpoints, a version is rebuilt from the whole log. */
   private static final int MAXIMUM_FALLBACK_COUNT = 3;
 
-  private record Loaded(TableVersion version, CheckpointReference base) {}
+  /** {@code baseSequence} is where the replay began, also if that is not a published checkpoint. */
+  private record Loaded(TableVersion version, CheckpointReference base, long baseSequence) {
+    Loaded(TableVersion version, TableState origin) {
+      this(version, origin.base().reference(), origin.base().getSequence());
+    }
+  }
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -59,6 +66,25 @@ public final class VersionResolver {
                 : runAtOlderVersion(state, version, operation));
   }
 
+  /**
+   * Runs {@code operation} once on the state after log object {@code sequence}, which must not be
+   * before the baseline. The state may lack batches. After a {@link DamagedPartException}, the next
+   * call avoids the damaged checkpoint.
+   */
+  public <T> CompletableFuture<T> runAtSequence(
+      long sequence, Function<TableState, CompletableFuture<T>> operation) {
+    return loadState(sequence, log.getBaseline(), /* replaysLog= */ false)
+        .thenCompose(
+            state ->
+                Futures.recoverFailure(
+                    operation.apply(state),
+                    DamagedPartException.class,
+                    damage -> {
+                      loader.markDamaged(state.base().reference(), damage);
+                      throw damage;
+                    }));
+  }
+
   private <T> CompletableFuture<T> runAtOlderVersion(
       TableState head, long version, Function<TableVersion, CompletableFuture<T>> operation) {
     requireRetained(head, version);
@@ -66,13 +92,17 @@ public final class VersionResolver {
     if (floor == null) {
       return runAtLoadedVersion(version, operation, 0);
     }
-    CompletableFuture<TableVersion> recent =
+    CompletableFuture<T> result =
         floor.version().header().getVersion() == version
-            ? completedFuture(floor.version())
+            ? completedFuture(floor.version()).thenCompose(operation)
             : log.readFile(floor.sequence() + 1)
-                .thenApply(file -> applyThrough(floor.version(), file, version));
+                .thenCompose(
+                    file ->
+                        file.body().hasRedaction()
+                            ? runAtLoadedVersion(version, operation, 0)
+                            : operation.apply(applyThrough(floor.version(), file, version)));
     return Futures.recoverFailure(
-        recent.thenCompose(operation),
+        result,
         DamagedPartException.class,
         damage -> {
           follower.getRecentVersions().removeThrough(version);
@@ -87,7 +117,7 @@ public final class VersionResolver {
     requireRetained(follower.getState(), version);
     CompletableFuture<Loaded> loading = loadedVersions.getIfPresent(version);
     if (loading == null || loading.isCompletedExceptionally()) {
-      loading = loadVersion(version, fallbackCount >= MAXIMUM_FALLBACK_COUNT);
+      loading = loadRetainedVersion(version, fallbackCount >= MAXIMUM_FALLBACK_COUNT);
       loadedVersions.put(version, loading);
     }
     return loading.thenCompose(
@@ -96,34 +126,71 @@ public final class VersionResolver {
                 Futures.callOperation(() -> operation.apply(loaded.version())),
                 DamagedPartException.class,
                 damage -> {
-                  if (loaded.base().getSequence() == 0) {
-                    throw new ServiceException(
-                        ServiceException.Code.INTERNAL, damage.toString(), damage);
-                  }
                   loader.markDamaged(loaded.base(), damage);
                   loadedVersions.invalidate(version);
                   // The usual cause is that retention has just passed this version.
                   return probe
                       .confirmHead()
                       .thenCompose(
-                          unused -> runAtLoadedVersion(version, operation, fallbackCount + 1));
+                          unused -> {
+                            if (loaded.base().getSequence() == 0
+                                && loaded.baseSequence() >= log.getBaseline().getSequence()) {
+                              throw new ServiceException(
+                                  ServiceException.Code.INTERNAL, damage.toString(), damage);
+                            }
+                            return runAtLoadedVersion(version, operation, fallbackCount + 1);
+                          });
                 }));
   }
 
-  private CompletableFuture<Loaded> loadVersion(long version, boolean replaysLog) {
-    return LogSearch.findVersion(log, follower.getState().getSequence(), version)
+  private CompletableFuture<Loaded> loadRetainedVersion(long version, boolean replaysLog) {
+    requireRetained(follower.getState(), version);
+    return BaselineRetry.runReplay(
+        log,
+        follower.getState().getSequence(),
+        () ->
+            LogSearch.findVersion(log, follower.getState().getSequence(), version)
+                .thenCompose(sequence -> loadVersion(version, sequence, replaysLog)),
+        head ->
+            probe.confirmHead().thenCompose(unused -> loadRetainedVersion(version, replaysLog)));
+  }
+
+  /** Loads {@code version}, which is in log object {@code sequence}. */
+  private CompletableFuture<Loaded> loadVersion(long version, long sequence, boolean replaysLog) {
+    Baseline baseline = log.getBaseline();
+    if (version == baseline.getVersion()) {
+      return loader
+          .loadWithoutBatches(baseline, baseline.getSequence())
+          .thenApply(state -> new Loaded(state.toVersion(), state));
+    }
+    return loadState(sequence - 1, baseline, replaysLog)
+        .thenCombine(
+            log.readFile(sequence),
+            (before, file) -> new Loaded(applyThrough(before.toVersion(), file, version), before));
+  }
+
+  /** Starts at {@code baseline} wherever erasure has made the state's checkpoint unusable. */
+  private CompletableFuture<TableState> loadState(
+      long sequence, Baseline baseline, boolean replaysLog) {
+    if (sequence < baseline.getSequence()) {
+      return CompletableFuture.failedFuture(new RedactedLogException(sequence));
+    }
+    if (replaysLog || sequence == 0) {
+      return loader.loadState(sequence, 0);
+    }
+    return log.readFile(sequence)
         .thenCompose(
-            sequence ->
-                (replaysLog ? loader.loadState(sequence - 1, 0) : replays.loadState(sequence - 1))
-                    .thenCombine(
-                        log.readFile(sequence),
-                        (before, file) ->
-                            new Loaded(
-                                applyThrough(before.toVersion(), file, version),
-                                before.base().reference())));
+            file ->
+                sequence < baseline.getFirstCheckpointSequence()
+                        || file.body().getCheckpoint().getSequence() < baseline.getSequence()
+                    ? loader.loadWithoutBatches(baseline, sequence)
+                    : replays.loadState(sequence));
   }
 
   private static TableVersion applyThrough(TableVersion before, LogFile file, long version) {
+    if (file.body().hasRedaction()) {
+      throw new RedactedLogException(file.getSequence());
+    }
     TableVersion current = before;
     for (Entry entry : file.getEntries()) {
       if (entry.getVersion() <= version) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
  */
 public final class FileIndex {
   private static final int LOAD_CONCURRENCY = 64;
+  private static final int VISITED_PAGE_BYTE_COUNT = 8 << 20;
 
   private final PartStore store;
   private final Base base;
@@ -159,6 +161,23 @@ public final class FileIndex {
                 new DeltaScan(predicate, statistics, sources.partitionFieldIds(), store, executor)
                     .scanChanges(indexes, baseVersion))
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+}
+
+  /** Passes every file, with {@code statistics}, to {@code visitor} on the background executor. */
+  public CompletableFuture<Void> visitFiles(
+      StatisticsSelection statistics, Consumer<DataFile> visitor) {
+    ByteString[] resumeToken = {ByteString.EMPTY};
+    return Futures.repeatStep(
+        () ->
+            scanFiles(
+                    BoundPredicate.ALWAYS_TRUE, statistics, resumeToken[0], VISITED_PAGE_BYTE_COUNT)
+                .thenApplyAsync(
+                    page -> {
+                      page.files().forEach(visitor);
+                      resumeToken[0] = page.resumeToken();
+                      return !resumeToken[0].isEmpty();
+                    },
+                    store.getScheduler().getBackgroundExecutor()));
   }
 
   /** Returns those of {@code files} that are no copy of a live file, sorted and distinct. */

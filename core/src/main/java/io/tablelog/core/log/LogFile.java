@@ -16,6 +16,7 @@ import java.util.List;
  * A decoded log object. The stored form is the magic number, the format version, the checksum of
  * the body, and the body.
  *
+ * @param checksum that of the original body, also if {@code body} is redacted
  * @param byteCount the size of the stored form
  */
 public record LogFile(LogObject body, long checksum, int byteCount) {
@@ -51,7 +52,11 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
 
   /** Pairs {@code body} with the {@code bytes} that {@link #encodeBody} made of it. */
   static LogFile describeBody(LogObject body, byte[] bytes) {
-    return new LogFile(body, ByteBuffer.wrap(bytes).getLong(CHECKSUM_OFFSET), bytes.length);
+    long checksum =
+        body.hasRedaction()
+            ? body.getRedaction().getOriginalChecksum()
+            : ByteBuffer.wrap(bytes).getLong(CHECKSUM_OFFSET);
+    return new LogFile(body, checksum, bytes.length);
   }
 
   /**

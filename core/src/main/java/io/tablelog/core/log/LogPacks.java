@@ -2,6 +2,8 @@ package io.tablelog.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
 import java.nio.ByteBuffer;
@@ -10,11 +12,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Copies of the newest log objects, {@link #OBJECT_COUNT} to a pack, which save a new process most
  * requests for the log's tail. A pack may be stale, damaged or missing: a copy is used only if the
  * chain of checksums leads to it from a real log object.
+ *
+ * <p>A slot ends with a trailer that holds the lowest sequence it may contain. Conditional writes
+ * only raise that number, so a delayed pack cannot bring back an object that has been redacted.
  */
 public final class LogPacks {
   /** A pack ends at a multiple of this, where the hint is updated too. */
@@ -25,6 +31,9 @@ public final class LogPacks {
 
   /** Larger objects take longer to transfer than to request, so copies would gain little. */
   private static final int MAX_BYTE_COUNT = 512 << 10;
+
+  private static final int TRAILER_MAGIC = 0x5041434b; // "PACK"
+  private static final int TRAILER_BYTE_COUNT = Integer.BYTES + Long.BYTES;
 
   private LogPacks() {}
 
@@ -49,7 +58,54 @@ public final class LogPacks {
       byte[] bytes = LogFile.encodeBody(file.body());
       pack.putInt(bytes.length).put(bytes);
     }
-    return store.putObject(getKey(lastSequence), pack.array());
+    return writeSlot(store, getKey(lastSequence), pack.array(), lastSequence - files.size() + 1)
+        .thenAccept(isWritten -> {});
+  }
+
+  /** Removes all copies of the objects up to {@code sequence}, and prevents later ones. */
+  public static CompletableFuture<Void> clearPacks(ObjectStore store, long sequence) {
+    return CompletableFuture.allOf(
+        LongStream.iterate(
+                OBJECT_COUNT, end -> end < sequence + OBJECT_COUNT, end -> end + OBJECT_COUNT)
+            .limit(SLOT_COUNT)
+            .mapToObj(
+                end ->
+                    Futures.repeatStep(
+                        () ->
+                            writeSlot(store, getKey(end), new byte[0], sequence + 1)
+                                .thenApply(isWritten -> !isWritten)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Yields true if the slot's trailer is now at least {@code firstSequence}. */
+  private static CompletableFuture<Boolean> writeSlot(
+      ObjectStore store, String key, byte[] copies, long firstSequence) {
+    byte[] bytes =
+        ByteBuffer.allocate(copies.length + TRAILER_BYTE_COUNT)
+            .put(copies)
+            .putInt(TRAILER_MAGIC)
+            .putLong(firstSequence)
+            .array();
+    return store
+        .getObject(key)
+        .thenCompose(
+            stored -> {
+              if (stored.isEmpty()) {
+                return store.createIfAbsent(key, bytes).thenApply(CreateResult.CREATED::equals);
+              }
+              return readTrailer(stored.get().bytes()) >= firstSequence
+                  ? completedFuture(true)
+                  : store.replaceIfMatch(key, bytes, stored.get().etag());
+            });
+  }
+
+  /** Returns the sequence in the trailer, or 0 if {@code slot} has none. */
+  private static long readTrailer(byte[] slot) {
+    int offset = slot.length - TRAILER_BYTE_COUNT;
+    ByteBuffer buffer = ByteBuffer.wrap(slot);
+    return offset >= 0 && buffer.getInt(offset) == TRAILER_MAGIC
+        ? buffer.getLong(offset + Integer.BYTES)
+        : 0;
   }
 
   /**
@@ -101,7 +157,9 @@ public final class LogPacks {
     byte[] bytes = new byte[byteCount];
     copies.get(bytes);
     try {
-      return Optional.of(LogFile.decodeBytes(sequence, bytes));
+      // A redacted object only states its original checksum, which therefore proves nothing.
+      return Optional.of(LogFile.decodeBytes(sequence, bytes))
+          .filter(file -> !file.body().hasRedaction());
     } catch (CorruptLogException staleOrDamaged) {
       return Optional.empty();
     }

@@ -1,7 +1,9 @@
 package io.tablelog.core.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -35,6 +38,8 @@ public final class LogReader {
   private final ObjectStore store;
   private final LogCache cache;
   private final Map<Long, CompletableFuture<LogFile>> runningReads = new ConcurrentHashMap<>();
+  private final AtomicReference<Baseline> baseline =
+      new AtomicReference<>(Baseline.getDefaultInstance());
 
   public LogReader(String table, ObjectStore store, LogCache cache) {
     this.table = table;
@@ -42,9 +47,19 @@ public final class LogReader {
     this.cache = cache;
   }
 
-  /** Returns the object if it is in memory. */
+  /** Returns the newest baseline that any object read so far has named. */
+  public Baseline getBaseline() {
+    return requireNonNull(baseline.get());
+  }
+
+  /** Returns the object if it is in memory, unless it may have been redacted since. */
   public @Nullable LogFile findCached(long sequence) {
-    return cache.findFile(table, sequence);
+    LogFile file = cache.findFile(table, sequence);
+    return file != null
+            && sequence <= getBaseline().getSequence()
+            && LogRedaction.hasValues(file.body())
+        ? null
+        : file;
   }
 
   /** Returns the object, or empty if it did not exist at some moment during this call. */
@@ -165,6 +180,9 @@ public final class LogReader {
   }
 
   LogFile addToCache(LogFile file) {
+    baseline.accumulateAndGet(
+        file.body().getBaseline(),
+        (known, named) -> named.getSequence() > known.getSequence() ? named : known);
     cache.addFile(table, file);
     return file;
   }

@@ -82,7 +82,7 @@ public final class LogSearch {
    * 1}. The condition must also hold for all later objects, and must not depend on records or
    * closed leases.
    */
-  static CompletableFuture<Long> findFirst(
+  public static CompletableFuture<Long> findFirst(
       LogReader log, long headSequence, Predicate<LogObject> condition) {
     // Most searches are for recent positions, which cached objects bound without any request.
     long below = 0;

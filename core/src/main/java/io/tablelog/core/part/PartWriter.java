@@ -33,6 +33,11 @@ public final class PartWriter {
     return new PartWriter(() -> PartStore.SPILL_PREFIX, store);
   }
 
+  /** Returns a writer of the keys that start with {@code keyPrefix}. */
+  public static PartWriter createPrefixWriter(PartStore store, String keyPrefix) {
+    return new PartWriter(() -> keyPrefix, store);
+  }
+
   public PartStore getStore() {
     return store;
   }

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.CleanupProgress;
 import io.tablelog.core.format.ConsumedUpload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.Erasure;
+import io.tablelog.core.format.ErasureProgress;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
@@ -21,6 +24,8 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogRedaction;
+import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.log.TableFormats;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,6 +61,22 @@ public final class StateTransition {
    */
   public static ControlState replayLogFile(
       ControlState before, long previousChecksum, LogFile file) {
+    if (file.body().hasRedaction()) {
+      throw new RedactedLogException(file.getSequence());
+    }
+    ControlState after = replayWithoutDigests(before, previousChecksum, file);
+    if (!after.matchesDigests(file.body())) {
+      throw new CorruptLogException(file.getSequence(), "does not match its state digest");
+    }
+    return after;
+  }
+
+  /**
+   * Like {@link #replayLogFile}, for an object up to the baseline. The result has the right header,
+   * but its leases may lack their predicates.
+   */
+  public static ControlState replayWithoutDigests(
+      ControlState before, long previousChecksum, LogFile file) {
     LogObject body = file.body();
     if (body.getPreviousChecksum() != previousChecksum) {
       throw new CorruptLogException(body.getSequence(), "was written after another predecessor");
@@ -67,11 +88,7 @@ public final class StateTransition {
     } catch (IllegalArgumentException e) {
       throw new CorruptLogException(body.getSequence(), "cannot be applied: " + e.getMessage());
     }
-    ControlState after = transition.finishTransition();
-    if (!after.matchesDigests(body)) {
-      throw new CorruptLogException(body.getSequence(), "does not match its state digest");
-    }
-    return after;
+    return transition.finishTransition();
   }
 
   /** Returns the header after the records applied so far. */
@@ -112,6 +129,8 @@ public final class StateTransition {
       case KEEP_LEASE -> keptLeaseId = requireLease(record.getKeepLease().getLeaseId()).getId();
       case RETAIN -> header.setRetention(record.getRetain());
       case RECORD_CLEANUP -> recordCleanup(record.getRecordCleanup());
+      case PUBLISH_BASELINE -> publishBaseline(record.getPublishBaseline());
+      case RECORD_ERASURE -> recordErasure(record.getRecordErasure());
       case UPGRADE_FORMAT -> upgradeFormat(record.getUpgradeFormat());
       // All reader features are known, so only a writer feature can define an unknown kind.
       case KIND_NOT_SET ->
@@ -126,6 +145,9 @@ public final class StateTransition {
     if (header.hasCheckpoint()) {
       object.setCheckpoint(header.getCheckpoint());
     }
+    if (header.getErasure().hasBaseline()) {
+      object.setBaseline(header.getErasure().getBaseline());
+    }
     StateDigest digest = finishTransition().computeDigest();
     return object
         .setSequence(sequence)
@@ -135,6 +157,7 @@ public final class StateTransition {
         .setVersion(header.getVersion())
         .setStateDigest(digest.readerDigest())
         .setWriterStateDigest(digest.writerDigest())
+        .setErasableSequence(header.getErasure().getErasableSequence())
         .addAllGarbageSequences(header.getGarbageSequencesList())
         .addAllClosedLeases(closedLeases);
   }
@@ -150,6 +173,12 @@ public final class StateTransition {
   private void upgradeFormat(TableFormat format) {
     if (!header.hasFormat()) {
       header.setConsecutiveLeaseCount(header.getOpenedLeaseCount());
+      boolean isEmptyLog = header.getVersion() == 0 && header.getOpenedLeaseCount() == 0;
+      header.setErasure(
+          Erasure.newBuilder()
+              .setErasableSequence(isEmptyLog ? 0 : sequence)
+              .setBaselineTimestampMs(timestampMs)
+              .setCompactionTimestampMs(timestampMs));
     }
     header.setFormat(TableFormats.mergeFormats(header.getFormat(), format));
   }
@@ -170,6 +199,7 @@ public final class StateTransition {
       keptLeaseId = 0;
       Exports.withdrawExports(header, timestampMs);
       addToGarbageChain();
+      markErasable();
     }
   }
 
@@ -180,6 +210,9 @@ public final class StateTransition {
     }
     if (change.getRemoved().getFileCount() > 0 || change.getKind() == DataChange.Kind.RESTORE) {
       addToGarbageChain();
+    }
+    if (change.getRemoved().getFileCount() > 0) {
+      markErasable();
     }
     if (change.getKind() == DataChange.Kind.IMPORT) {
       header.addImportLocations(change.getImportLocation());
@@ -226,6 +259,9 @@ public final class StateTransition {
 
   private void renewLease(RenewLease renewal) {
     Lease.Builder lease = renewLease(requireLease(renewal.getLeaseId()));
+    if (LogRedaction.setsPredicate(renewal)) {
+      markErasable();
+    }
     if (renewal.hasDeclaredPredicate()) {
       lease.setDeclaredPredicate(renewal.getDeclaredPredicate());
     }
@@ -257,6 +293,10 @@ public final class StateTransition {
   private void closeLease(long leaseId) {
     Lease lease = requireLease(leaseId);
     leases.removeLease(leaseId);
+    if (lease.hasDeclaredPredicate() || lease.hasReservation() || lease.hasRewriteReservation()) {
+      markErasable();
+    }
+
     closedLeases.add(
         lease.toBuilder()
             .clearDeclaredPredicate()
@@ -276,7 +316,33 @@ public final class StateTransition {
         ConsumedUpload.newBuilder().setLeaseId(upload.leaseId()).setNumber(upload.number()).build(),
         /* writerId= */ "");
     closeLease(upload.leaseId());
+    if (header.hasErasure()
+        && publication.getCheckpoint().getCompactedSequence()
+            > header.getCheckpoint().getCompactedSequence()) {
+      header.getErasureBuilder().setCompactionTimestampMs(timestampMs);
+    }
     header.setCheckpoint(publication.getCheckpoint());
+  }
+
+  private void publishBaseline(Baseline baseline) {
+    closeLease(baseline.getLeaseId());
+    header.getErasureBuilder().setBaseline(baseline).setBaselineTimestampMs(timestampMs);
+  }
+
+  private void recordErasure(ErasureProgress reported) {
+    ErasureProgress.Builder progress = header.getErasureBuilder().getProgressBuilder();
+    progress
+        .setSweptSequence(Math.max(progress.getSweptSequence(), reported.getSweptSequence()))
+        .setCompactedSequence(
+            Math.max(progress.getCompactedSequence(), reported.getCompactedSequence()))
+        .setRedactedSequence(
+            Math.max(progress.getRedactedSequence(), reported.getRedactedSequence()));
+  }
+
+  private void markErasable() {
+    if (header.hasErasure()) {
+      header.getErasureBuilder().setErasableSequence(sequence);
+    }
   }
 
   private void recordCleanup(CleanupProgress reported) {

@@ -1,0 +1,82 @@
+package io.tablelog.client;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.checkpoint.Baselines;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileRedaction;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.Baseline;
+import io.tablelog.core.index.FileIndex;
+import io.tablelog.core.part.PartStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives the changes up to a baseline one form, however far their redaction has come. A file that
+ * the baseline holds has its description from there, so it equals its later removal. Every other
+ * file is redacted, both where it is added and where it is removed.
+ */
+final class RedactedChanges {
+  private final long baselineVersion;
+  private final BoundPredicate predicate;
+  private final Map<Long, DataFile> filesByContentHash = new HashMap<>();
+
+  private RedactedChanges(long baselineVersion, BoundPredicate predicate) {
+    this.baselineVersion = baselineVersion;
+    this.predicate = predicate;
+  }
+
+  /** Returns {@code changes} in that form, at the cost of one scan of {@code baseline}. */
+  static CompletableFuture<List<Change>> resolveFiles(
+      List<Change> changes, Baseline baseline, BoundPredicate predicate, PartStore parts) {
+    RedactedChanges resolver = new RedactedChanges(baseline.getVersion(), predicate);
+    changes.stream().filter(resolver::isRedacted).forEach(resolver::addFiles);
+    return Baselines.readManifest(baseline.getManifest(), parts)
+        .thenCompose(
+            manifest ->
+                FileIndex.openIndex(parts, manifest.getFiles())
+                    .visitFiles(
+                        StatisticsSelection.of(predicate.getFieldIds()), resolver::restoreFile))
+        .thenApply(unused -> changes.stream().map(resolver::resolveChange).toList());
+  }
+
+  private boolean isRedacted(Change change) {
+    return change.entry().version() <= baselineVersion;
+  }
+
+  private void addFiles(Change change) {
+    for (DataFile file : Iterables.concat(change.addedFiles(), change.removedFiles())) {
+      filesByContentHash.put(FileRedaction.getContentHash(file), FileRedaction.redactFile(file));
+    }
+  }
+
+  /** Copies the file, which would otherwise keep its whole page reachable. */
+  private void restoreFile(DataFile live) {
+    filesByContentHash.computeIfPresent(
+        FileRedaction.getContentHash(live), (hash, redacted) -> DataFile.fromBytes(live.toBytes()));
+  }
+
+  private Change resolveChange(Change change) {
+    return isRedacted(change)
+        ? new Change(
+            change.entry(),
+            resolveList(change.addedFiles()),
+            resolveList(change.removedFiles()),
+            /* isRedacted= */ true)
+        : change;
+  }
+
+  private List<DataFile> resolveList(List<DataFile> files) {
+    return files.stream()
+        .map(
+            file ->
+                filesByContentHash
+                    .getOrDefault(FileRedaction.getContentHash(file), file)
+                    .withAttributes(file.getAttributes()))
+        .filter(predicate::mayMatch)
+        .toList();
+  }
+}

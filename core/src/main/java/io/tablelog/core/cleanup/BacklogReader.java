@@ -1,0 +1,146 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.log.LogRedaction;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Listings;
+import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.core.state.TableState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Computes the {@link ErasureBacklog} of one state. It writes nothing. */
+record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedule) {
+  CompletableFuture<ErasureBacklog> readBacklog(Optional<Instant> uploadCutoff) {
+    Instant cutoff = uploadCutoff.orElseGet(() -> getWallTime().minus(schedule.getPurgeAge()));
+    List<Lease> leases = List.copyOf(head.getLeases().values());
+    CompletableFuture<List<ErasureDelay>> delays =
+        Futures.mapConcurrently(leases, CleanupContext.CONCURRENCY, this::findPinDelay)
+            .thenCombine(
+                Futures.mapConcurrently(
+                    leases, CleanupContext.CONCURRENCY, lease -> findUploadDelay(lease, cutoff)),
+                (pins, uploads) ->
+                    Stream.of(List.of(findFormatDelay()), pins, uploads)
+                        .flatMap(List::stream)
+                        .flatMap(Optional::stream)
+                        .toList());
+    return findOldestDeadline()
+        .thenCombine(
+            delays,
+            (deadline, found) ->
+                new ErasureBacklog(
+                    getErasableSequence(),
+                    getErasedSequence(),
+                    deadline,
+                    schedule.retention(),
+                    found));
+  }
+
+  private CompletableFuture<Optional<Instant>> findOldestDeadline() {
+    if (getErasableSequence() <= getErasedSequence()) {
+      return completedFuture(Optional.empty());
+    }
+    return LogSearch.findFirst(
+            engine.getLog(),
+            head.getSequence(),
+            object -> LogRedaction.getErasableSequence(object) > getErasedSequence())
+        .thenCompose(this::readTimestamp)
+        .thenApply(time -> Optional.of(time.plus(schedule.getMetadataDeadline())));
+  }
+
+  private Optional<ErasureDelay> findFormatDelay() {
+    String message =
+        "The log of format version 1 cannot be redacted; upgrade all servers, then run `tablelog upgrade %s`"
+            .formatted(engine.getName());
+    return head.getHeader().hasErasure()
+        ? Optional.empty()
+        : Optional.of(new ErasureDelay(ErasureDelay.Cause.FORMAT_VERSION_1, 0, message));
+  }
+
+  private CompletableFuture<Optional<ErasureDelay>> findPinDelay(Lease lease) {
+    if (!lease.hasPinnedVersion() || getErasableSequence() <= getErasedSequence()) {
+      return completedFuture(Optional.empty());
+    }
+    ErasureDelay delay =
+        describeDelay(ErasureDelay.Cause.PIN, lease, "pins version " + lease.getPinnedVersion());
+    return LogSearch.findVersion(engine.getLog(), head.getSequence(), lease.getPinnedVersion() + 1)
+        .thenCompose(
+            superseding ->
+                superseding > getErasableSequence()
+                    ? completedFuture(false)
+                    : readTimestamp(superseding)
+                        .thenApply(time -> !time.plus(schedule.retention()).isAfter(getWallTime())))
+        .thenApply(isExpired -> isExpired ? Optional.of(delay) : Optional.empty());
+  }
+
+  private CompletableFuture<Optional<ErasureDelay>> findUploadDelay(Lease lease, Instant cutoff) {
+    return readTimestamp(lease.getOpenedSequence())
+        .thenCompose(
+            opened ->
+                opened.isAfter(cutoff) ? completedFuture(0L) : countUncommittedFiles(lease, cutoff))
+        .thenApply(
+            fileCount ->
+                fileCount == 0
+                    ? Optional.empty()
+                    : Optional.of(
+                        describeDelay(
+                            ErasureDelay.Cause.UNCOMMITTED_FILES,
+                            lease,
+                            "protects %d uncommitted files, which may hold copies of deleted rows"
+                                .formatted(fileCount))));
+  }
+
+  private CompletableFuture<Long> countUncommittedFiles(Lease lease, Instant cutoff) {
+    AtomicLong fileCount = new AtomicLong();
+    return Listings.visitRange(
+            engine.getStore(),
+            Upload.DATA_PREFIX + lease.getId() + "/",
+            "",
+            null,
+            page ->
+                fileCount.addAndGet(
+                    page.stream()
+                        .filter(object -> !object.lastModified().isAfter(cutoff))
+                        .flatMap(object -> Upload.parseKey(object.key()).stream())
+                        .filter(upload -> !ConsumedUploads.containsUpload(lease, upload.number()))
+                        .count()))
+        .thenApply(unused -> fileCount.get());
+  }
+
+  private static ErasureDelay describeDelay(ErasureDelay.Cause cause, Lease lease, String effect) {
+    return new ErasureDelay(
+        cause,
+        lease.getId(),
+        "Lease %d of \"%s\" %s".formatted(lease.getId(), lease.getOwner(), effect));
+  }
+
+  private long getErasableSequence() {
+    return head.getHeader().hasErasure()
+        ? head.getHeader().getErasure().getErasableSequence()
+        : head.getSequence();
+  }
+
+  private long getErasedSequence() {
+    return ErasureBacklog.getErasedSequence(head.getHeader().getErasure());
+  }
+
+  private CompletableFuture<Instant> readTimestamp(long sequence) {
+    return engine
+        .getLog()
+        .readFile(sequence)
+        .thenApply(file -> Instant.ofEpochMilli(file.body().getTimestampMs()));
+  }
+
+  private Instant getWallTime() {
+    return engine.getParts().getScheduler().getWallTime();
+  }
+}

@@ -1,0 +1,218 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tablelog.core.checkpoint.Baselines;
+import io.tablelog.core.format.CheckpointReference;
+import io.tablelog.core.format.Erasure;
+import io.tablelog.core.format.ErasureProgress;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogRedaction;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.log.RedactedLogException;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.runtime.Futures;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last phase of a pass, which erases the values of expired versions from the table's metadata.
+ * It works in rounds. A round commits a baseline at the <em>horizon</em>, the last log object that
+ * no retained version precedes; deletes what the baseline makes obsolete; and redacts the log up to
+ * there. The log records its progress, so any later pass continues it.
+ */
+final class Eraser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Eraser.class);
+
+  private static final int MAX_ATTEMPT_COUNT = 6;
+
+  private final CleanupContext context;
+  private final ErasureSchedule schedule;
+  private final LogReader log;
+
+  /** The head when the phase began. An idle table's horizon would otherwise follow its records. */
+  private final long horizonLimit;
+
+  private CleanupSnapshot snapshot;
+
+  Eraser(CleanupContext context, ErasureSchedule schedule, CleanupSnapshot snapshot) {
+    this.context = context;
+    this.schedule = schedule;
+    this.log = context.engine().getLog();
+    this.horizonLimit = snapshot.state().getSequence();
+    this.snapshot = snapshot;
+  }
+
+  /** Does the work that is due, and sends no request if there is none. */
+  CompletableFuture<Void> eraseValues() {
+    if (context.options().dryRun() || !snapshot.state().getHeader().hasErasure()) {
+      return completedFuture(null);
+    }
+    return continueRound()
+        .thenCompose(unused -> isBaselineDamaged())
+        .thenCompose(isDamaged -> startRoundIfDue(isDamaged, MAX_ATTEMPT_COUNT));
+  }
+
+  private CompletableFuture<Void> startRoundIfDue(boolean isRepair, int remainingAttemptCount) {
+    if (remainingAttemptCount == 0) {
+      return completedFuture(null);
+    }
+    Supplier<CompletableFuture<Void>> nextAttempt =
+        () ->
+            readHead().thenCompose(unused -> startRoundIfDue(isRepair, remainingAttemptCount - 1));
+    return findDueHorizon(isRepair)
+        .thenCompose(
+            horizon -> {
+              if (horizon.filter(this::lacksCheckpoint).isPresent() || isCompactionDue()) {
+                return context
+                    .engine()
+                    .compactCheckpoint(context.committer())
+                    .thenCompose(isPublished -> nextAttempt.get());
+              }
+              return horizon.isEmpty()
+                  ? completedFuture(null)
+                  : startRound(horizon.get(), nextAttempt);
+            });
+  }
+
+  /** A concurrent pass can delete the checkpoint or the log objects from which this one reads. */
+  private CompletableFuture<Void> startRound(
+      LogObject horizon, Supplier<CompletableFuture<Void>> nextAttempt) {
+    return new BaselinePublisher(context)
+        .publishBaseline(snapshot.state(), horizon)
+        .thenCompose(unused -> readHead())
+        .thenCompose(unused -> continueRound())
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = Futures.unwrapFailure(failure);
+              if (cause instanceof DamagedPartException || cause instanceof RedactedLogException) {
+                LOGGER.warn(
+                    "A baseline of table {} was not written: {}",
+                    context.tableName(),
+                    cause.getMessage());
+                return nextAttempt.get();
+              }
+              return failedFuture(cause);
+            });
+  }
+
+  /** Returns the horizon if a new round is due. */
+  private CompletableFuture<Optional<LogObject>> findDueHorizon(boolean isRepair) {
+    Erasure erasure = snapshot.getErasure();
+    long erasedSequence = isRepair ? 0 : ErasureBacklog.getErasedSequence(erasure);
+    if (erasure.getErasableSequence() <= erasedSequence || !(isRepair || isRoundOver())) {
+      return completedFuture(Optional.empty());
+    }
+    long oldestVersion = Math.max(1, snapshot.retention().getVersion());
+    return LogSearch.findVersion(log, horizonLimit, oldestVersion + 1)
+        .thenCompose(
+            next ->
+                next - 1 <= erasure.getBaseline().getSequence()
+                    ? completedFuture(Optional.empty())
+                    : log.readFile(next - 1)
+                        .thenApply(
+                            file ->
+                                Optional.of(file.body())
+                                    .filter(
+                                        horizon ->
+                                            LogRedaction.getErasableSequence(horizon)
+                                                > erasedSequence)));
+  }
+
+  /** The head must load without the log up to the horizon, and must not keep its removed files. */
+  private boolean lacksCheckpoint(LogObject horizon) {
+    CheckpointReference checkpoint = snapshot.state().getHeader().getCheckpoint();
+    return checkpoint.getSequence() <= horizon.getSequence()
+        || checkpoint.getCompactedSequence() < LogRedaction.getErasableSequence(horizon);
+  }
+
+  /** Regular compactions let the checkpoints with removed files expire soon after those files. */
+  private boolean isCompactionDue() {
+    Erasure erasure = snapshot.getErasure();
+    CheckpointReference checkpoint = snapshot.state().getHeader().getCheckpoint();
+    return checkpoint.hasManifest()
+        && checkpoint.getCompactedSequence() < Math.min(horizonLimit, erasure.getErasableSequence())
+        && hasIntervalElapsed(erasure.getCompactionTimestampMs());
+  }
+
+  private CompletableFuture<Void> continueRound() {
+    Erasure erasure = snapshot.getErasure();
+    CompletableFuture<Void> swept =
+        erasure.getProgress().getSweptSequence() == erasure.getBaseline().getSequence()
+            ? completedFuture(null)
+            : new ErasureSweep(context, snapshot).deleteCopies().thenCompose(this::recordProgress);
+    return swept.thenCompose(
+        unused -> Futures.repeatStep(() -> redactStep(erasure.getBaseline().getSequence())));
+  }
+
+  /** Yields whether another step is due. */
+  private CompletableFuture<Boolean> redactStep(long lastSequence) {
+    long afterSequence = snapshot.getErasure().getProgress().getRedactedSequence();
+    long throughSequence =
+        Math.min(lastSequence, afterSequence + context.stepLimits().objectCount());
+    if (afterSequence >= lastSequence) {
+      return completedFuture(false);
+    }
+    return new LogRedactor(context)
+        .redactRange(afterSequence, throughSequence)
+        .thenCompose(
+            unused ->
+                recordProgress(
+                    ErasureProgress.newBuilder().setRedactedSequence(throughSequence).build()))
+        .thenCompose(unused -> log.readFile(throughSequence))
+        .thenApply(file -> isRoundOver() || isRedactionDue(file.body()));
+  }
+
+  /** Redacting each object at a fixed age spreads the work as evenly as the log was written. */
+  private boolean isRedactionDue(LogObject object) {
+    return getAge(object.getTimestampMs())
+            .minus(schedule.retention())
+            .compareTo(schedule.getRoundInterval())
+        >= 0;
+  }
+
+  /** A full sweep checks the baseline, while a checkpoint can still provide a new one. */
+  private CompletableFuture<Boolean> isBaselineDamaged() {
+    if (!context.options().fullSweep() || !snapshot.getErasure().hasBaseline()) {
+      return completedFuture(false);
+    }
+    return Futures.recoverFailure(
+        Baselines.verifyParts(
+                snapshot.getErasure().getBaseline().getManifest(), context.engine().getParts())
+            .thenApply(unused -> false),
+        DamagedPartException.class,
+        damage -> completedFuture(true));
+  }
+
+  private boolean isRoundOver() {
+    return hasIntervalElapsed(snapshot.getErasure().getBaselineTimestampMs());
+  }
+
+  /** A timestamp far in the future came from a wrong clock, and must not postpone erasure. */
+  private boolean hasIntervalElapsed(long timestampMs) {
+    return context.options().erasesNow()
+        || getAge(timestampMs).abs().compareTo(schedule.getRoundInterval()) >= 0;
+  }
+
+  private Duration getAge(long timestampMs) {
+    return Duration.between(Instant.ofEpochMilli(timestampMs), context.scheduler().getWallTime());
+  }
+
+  private CompletableFuture<Void> recordProgress(ErasureProgress progress) {
+    return context
+        .commitRecord(LogRecord.newBuilder().setRecordErasure(progress))
+        .thenCompose(isAccepted -> readHead());
+  }
+
+  private CompletableFuture<Void> readHead() {
+    return CleanupSnapshot.readHead(context.engine()).thenAccept(head -> snapshot = head);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tablelog.core.cleanup;
+
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.Erasure;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The erasure that a table still owes for removed files and recorded predicates. It does not cover
+ * the deleted rows of live files, which wait for a compaction.
+ *
+ * @param erasableSequence the newest log object that made any values unnecessary
+ * @param erasedSequence the values that became unnecessary up to this log object are in no object
+ * @param oldestDeadline when the oldest remaining ones must be gone. It assumes that their file was
+ *     rewritten for a delete at the last moment.
+ * @param retention how long the table keeps a superseded version
+ */
+public record ErasureBacklog(
+    long erasableSequence,
+    long erasedSequence,
+    Optional<Instant> oldestDeadline,
+    Duration retention,
+    List<ErasureDelay> delays) {
+  /**
+   * Reads the backlog at the head.
+   *
+   * @param uploadCutoff uncommitted files count as a delay if they are older than this; when empty,
+   *     once they have the age at which deleted rows must leave their files
+   */
+  public static CompletableFuture<ErasureBacklog> readBacklog(
+      TableEngine engine, Optional<Instant> uploadCutoff) {
+    return engine
+        .confirmHead()
+        .thenCompose(
+            head ->
+                new DroppedIncarnations(engine)
+                    .findLastDefinition(head.getHeader())
+                    .thenCompose(
+                        definition -> ErasureSchedule.loadSchedule(engine.getStore(), definition))
+                    .thenCompose(
+                        schedule ->
+                            new BacklogReader(engine, head, schedule).readBacklog(uploadCutoff)));
+  }
+
+  /** Returns the number of log objects that erasure has yet to pass. */
+  public long countLogObjects() {
+    return Math.max(0, erasableSequence - erasedSequence);
+  }
+
+  static long getErasedSequence(Erasure erasure) {
+    return Math.min(
+        erasure.getProgress().getCompactedSequence(), erasure.getProgress().getRedactedSequence());
+  }
+}

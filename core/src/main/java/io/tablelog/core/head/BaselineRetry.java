@@ -1,0 +1,51 @@
+package io.tablelog.core.head;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.log.RedactedLogException;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** Repeats a replay whose log objects, staged lists or baseline were erased while it ran. */
+final class BaselineRetry {
+  private BaselineRetry() {}
+
+  /**
+   * Runs {@code replay}. If it fails and a newer baseline explains that, continues with {@code
+   * retry}, which gets the sequence of the head.
+   *
+   * @param knownSequence an existing log object, or 0
+   */
+  static <T> CompletableFuture<T> runReplay(
+      LogReader log,
+      long knownSequence,
+      Supplier<CompletableFuture<T>> replay,
+      LongFunction<CompletableFuture<T>> retry) {
+    long initialSequence = log.getBaseline().getSequence();
+    return Futures.callOperation(replay)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = Futures.unwrapFailure(failure);
+              if (!(cause instanceof RedactedLogException
+                  || cause instanceof DamagedPartException)) {
+                return failedFuture(cause);
+              }
+              long minSequence =
+                  cause instanceof RedactedLogException redacted
+                      ? redacted.getSequence()
+                      : initialSequence + 1;
+              return LogSearch.findHead(
+                      log, Math.max(knownSequence, log.getBaseline().getSequence()), 1)
+                  .thenCompose(
+                      head ->
+                          log.getBaseline().getSequence() >= minSequence
+                              ? retry.apply(head)
+                              : failedFuture(cause));
+            });
+  }
+}

@@ -1,0 +1,230 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.Committed;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.VersionExpiredException;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.checkpoint.Baselines;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.ErasureBacklog;
+import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.cleanup.StepLimits;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableProperties;
+import io.tablelog.testing.ObjectText;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ErasureTest extends ScenarioTest {
+  private static final String SECRET = "secret-value";
+  private static final CleanupOptions ERASURE = NO_RETENTION.withErasesNow(true);
+
+  @Test
+  void answersAPausedWriterWhoseObjectWasRedacted() {
+    CheckedTable writer = openTable();
+    CompletableFuture<Committed> commit = startPausedAppend(writer, Delivery.LOST_RESPONSE);
+    long version = model.getHead().number();
+    deleteRows(SECRET);
+    runCleanup(ERASURE);
+    assertThat(listKeysWithSecret()).isEmpty();
+
+    writer.client.node().resumeNode();
+
+    assertThat(loop.awaitResult(commit)).isEqualTo(new Committed(version, false));
+    assertThat(loop.awaitResult(writer.planScan(RowFilter.ALL, Duration.ZERO)).files()).isEmpty();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void commitsForAPausedWriterThatLostToARedactedObject() {
+    CheckedTable other = openTable();
+    appendRow(other, "a");
+    CheckedTable writer = openTable();
+    CompletableFuture<Committed> commit = startPausedAppend(writer, Delivery.HELD);
+    appendRow(other, "a");
+    long version = deleteRows("a").version();
+    runCleanup(ERASURE);
+
+    heldRequests.forEach(Runnable::run);
+    writer.client.node().resumeNode();
+
+    assertThat(loop.awaitResult(commit)).isEqualTo(new Committed(version + 1, false));
+    assertThat(loop.awaitResult(writer.planScan(RowFilter.ALL, Duration.ZERO)).files()).hasSize(1);
+  }
+
+  @Test
+  void ignoresAPackThatArrivesAfterTheRedaction() {
+    interceptOnce(
+        request -> request.method().isWrite() && request.key().contains("log_pack_"),
+        Delivery.HELD,
+        () -> {});
+    CheckedTable writer = openTable();
+    while (heldRequests.isEmpty()) {
+      appendRow(writer, SECRET);
+    }
+    deleteRows(SECRET);
+    runCleanup(ERASURE);
+
+    heldRequests.forEach(Runnable::run);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void continuesTheRoundOfAKilledPass() {
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+    Cluster.Client killed = startClient();
+    var unused = killed.runCleanup(ERASURE);
+    pauseAtRequest(killed.node(), ErasureTest::isRedaction, Delivery.LOST_REQUEST);
+    assertThat(listKeysWithSecret()).isNotEmpty();
+
+    runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void erasesWithoutExpiringARetainedVersion() {
+    appendAndClose(SECRET);
+    appendAndClose("a");
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+    deleteRows(SECRET);
+    loop.advanceTime(Duration.ofDays(8));
+    appendAndClose("b");
+    deleteRows("a");
+
+    assertThat(runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion()).isEqualTo(4);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(readBacklog().oldestDeadline().orElseThrow())
+        .isAfter(loop.getTrueTime().plus(Duration.ofDays(9)));
+  }
+
+  @Test
+  void spreadsTheRedactionOfABusyLog() {
+    CheckedTable writer = openTable();
+    Cluster.Client cleaner = startClient();
+    appendRow(writer, SECRET);
+    deleteRows(SECRET);
+    StepLimits limits = new StepLimits(1000, 1000, 1000, 1000, /* objectCount= */ 4);
+    int maxRedactionCount = 0;
+    for (int hour = 0; hour < 9 * 24; hour++) {
+      for (int index = 0; index < 6; index++) {
+        appendRow(writer, "a");
+      }
+      deleteRows("a");
+      loop.advanceTime(Duration.ofHours(1));
+      int earlierCount = model.erasure.countRedactions();
+      loop.awaitResult(cleaner.runCleanup(CleanupOptions.DEFAULT, limits));
+      maxRedactionCount =
+          Math.max(maxRedactionCount, model.erasure.countRedactions() - earlierCount);
+    }
+
+    // An hour has 7 entries, and a round covers 12 hours.
+    assertThat(maxRedactionCount).isBetween(7, 14);
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(readBacklog().oldestDeadline().orElseThrow()).isAfter(loop.getTrueTime());
+  }
+
+  @Test
+  void reportsAPinAndWaitsForIt() {
+    appendAndClose(SECRET);
+    AsyncTransaction transaction = loop.awaitResult(openTable().table.beginTransaction());
+    deleteRows(SECRET);
+    loop.awaitResult(
+        openTable()
+            .table
+            .alterTable(List.of(SchemaChange.setProperty(TableProperties.RETENTION, "0s"))));
+
+    runCleanup(ERASURE);
+    assertThat(listKeysWithSecret()).isNotEmpty();
+    assertThat(readBacklog().delays())
+        .extracting(ErasureDelay::cause)
+        .containsExactly(ErasureDelay.Cause.PIN);
+
+    loop.awaitResult(transaction.close());
+    runCleanup(ERASURE);
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(readBacklog().oldestDeadline()).isEmpty();
+  }
+
+  @Test
+  void erasesThePredicateOfATransactionThatCommittedNothing() {
+    AsyncTransaction transaction = loop.awaitResult(openTable().table.beginTransaction());
+    loop.awaitResult(transaction.declareRewrite(RowFilter.matchTag(SECRET).predicate()));
+    loop.awaitResult(transaction.close());
+    assertThat(listKeysWithSecret()).isNotEmpty();
+    loop.advanceTime(Duration.ofDays(1));
+
+    runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void refusesATransactionWhoseConflictsWereRedacted() {
+    appendAndClose("a");
+    CheckedTable table = openTable();
+    Snapshot expired = loop.awaitResult(table.table.getSnapshot(Duration.ZERO));
+    deleteRows("a");
+    runCleanup(ERASURE);
+    AsyncTransaction transaction = loop.awaitResult(table.table.beginTransaction(expired));
+    transaction.recordRead(RowFilter.matchTag("b").predicate());
+
+    assertFailure(transaction.advanceReadVersion(), VersionUnavailableException.class);
+    assertFailure(transaction.commitBatch(createBatchId()), VersionExpiredException.class);
+  }
+
+  @Test
+  void replacesALostBaselineInAFullSweep() {
+    appendAndClose("a");
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+    runCleanup(ERASURE);
+    String prefix = StoredTable.PREFIX + Baselines.KEY_PREFIX;
+    storage
+        .objects
+        .deleteObjects(Lists.transform(storage.listKeys(prefix), key -> prefix + key))
+        .join();
+    assertThat(loop.awaitResult(cluster.verifyTable(startClient())).problems())
+        .singleElement()
+        .asString()
+        .contains(Baselines.KEY_PREFIX);
+
+    runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
+
+    assertThat(loop.awaitResult(cluster.verifyTable(startClient())).problems()).isEmpty();
+  }
+
+  private CompletableFuture<Committed> startPausedAppend(CheckedTable writer, Delivery delivery) {
+    CompletableFuture<Committed> commit =
+        loop.awaitResult(writer.prepareAppend(createRows(SECRET))).commitBatch(createBatchId());
+    pauseAtRequest(writer.client.node(), SimulatedStorage.Request::createsLogObject, delivery);
+    loop.advanceTime(Duration.ofSeconds(1));
+    return commit;
+  }
+
+  private ErasureBacklog readBacklog() {
+    return loop.awaitResult(
+        ErasureBacklog.readBacklog(startClient().getEngine(), Optional.empty()));
+  }
+
+  private List<String> listKeysWithSecret() {
+    StoredTable stored = new StoredTable(storage);
+    return storage.listKeys(StoredTable.PREFIX).stream()
+        .filter(key -> ObjectText.decodeObject(stored.readBytes(key)).contains(SECRET))
+        .toList();
+  }
+
+  private static boolean isRedaction(SimulatedStorage.Request request) {
+    return request.method() == SimulatedStorage.Method.PUT && request.key().contains("/log/0");
+  }
+}
