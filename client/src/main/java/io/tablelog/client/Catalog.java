@@ -2,11 +2,13 @@ package io.tablelog.client;
 
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.engine.Verification;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -134,6 +136,17 @@ public final class Catalog implements AutoCloseable {
    */
   public CleanupResult cleanupTable(String name, CleanupOptions options) {
     return Blocking.awaitResult(catalog.cleanupTable(getEngine(name), options));
+  }
+
+  /**
+   * Returns what erasure has yet to remove from a table, which may have been dropped.
+   *
+   * @param uploadCutoff an open lease is reported if it has uncommitted files from before this time
+   */
+  public ErasureBacklog getErasureBacklog(String name, Instant uploadCutoff) {
+    return Blocking.awaitResult(
+        Failures.callTranslated(
+            () -> ErasureBacklog.readBacklog(getEngine(name), Optional.of(uploadCutoff))));
   }
 
   /** Returns the store whose keys are relative to the warehouse. */

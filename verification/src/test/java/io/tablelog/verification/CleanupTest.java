@@ -121,17 +121,19 @@ class CleanupTest extends ScenarioTest {
   }
 
   @Test
-  void defersARemovedFileUntilItsLeaseCloses() {
+  void deletesARemovedFileUnderAnOpenLease() {
     CheckedTable writer = openTable();
     appendRow(writer, "a");
     long restoredVersion = appendRow(writer, "b").version();
     deleteRows("b");
     loop.awaitResult(writer.table.restoreVersion(restoredVersion, createBatchId()));
     deleteRows("a");
-    assertThat(runCleanup(NO_RETENTION).removedFileCount()).isZero();
+    DataFile uncommitted = loop.awaitResult(writer.prepareAppend(createRows("a"))).files().get(0);
+    assertThat(runCleanup(NO_RETENTION).removedFileCount()).isEqualTo(1);
+    assertThat(hasObject(uncommitted)).isTrue();
 
     loop.awaitResult(writer.client.catalog().close());
-    assertThat(runCleanup(NO_RETENTION).removedFileCount()).isEqualTo(1);
+    assertThat(runCleanup(NO_RETENTION).orphanCount()).isEqualTo(1);
     assertThat(listGarbage()).isEmpty();
   }
 

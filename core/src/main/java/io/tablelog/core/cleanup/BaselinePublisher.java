@@ -1,5 +1,7 @@
 package io.tablelog.core.cleanup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.primitives.Longs;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.format.Baseline;
@@ -47,6 +49,17 @@ record BaselinePublisher(CleanupContext context) {
         .thenCompose(unused -> published);
   }
 
+  /** Returns the table version at the last erasable log object up to {@code sequence}, or 0. */
+  static CompletableFuture<Long> findErasedVersion(LogReader log, long sequence) {
+    return log.readFile(sequence)
+        .thenApply(file -> LogRedaction.getErasableSequence(file.body()))
+        .thenCompose(
+            erasable ->
+                erasable == 0
+                    ? completedFuture(0L)
+                    : log.readFile(erasable).thenApply(file -> file.body().getVersion()));
+  }
+
   private CompletableFuture<Baseline.Builder> describeBaseline(TableState head, LogObject horizon) {
     LogReader log = context.engine().getLog();
     long sequence = horizon.getSequence();
@@ -60,14 +73,14 @@ record BaselinePublisher(CleanupContext context) {
         .thenApply(
             compacted -> compacted - sequence <= MAX_REPLAYED_OBJECT_COUNT ? compacted : sequence)
         .thenCombine(
-            log.readFile(erasableSequence),
-            (firstSequence, erasable) ->
+            findErasedVersion(log, sequence),
+            (firstSequence, erasedVersion) ->
                 Baseline.newBuilder()
                     .setSequence(sequence)
                     .setVersion(horizon.getVersion())
                     .setFirstCheckpointSequence(
                         Longs.max(firstSequence, sequence, previousSequence))
-                    .setErasedVersion(erasable.body().getVersion()));
+                    .setErasedVersion(erasedVersion));
   }
 
   private CompletableFuture<Void> writeAndCommit(Baseline.Builder baseline, HeldLease lease) {

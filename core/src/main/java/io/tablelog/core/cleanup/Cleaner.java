@@ -98,7 +98,9 @@ public final class Cleaner {
   /** Rejects a retention that is too short before any lease is marked. */
   private CompletableFuture<CleanupResult> cleanTable(TableState state) {
     return RetentionPolicy.loadPolicy(context, state)
-        .thenCompose(policy -> cleanTable(state, policy));
+        .thenCompose(
+            policy ->
+                revokeExpiredExports(state, policy).thenCompose(head -> cleanTable(head, policy)));
   }
 
   private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionPolicy policy) {
@@ -128,6 +130,28 @@ public final class Cleaner {
         .thenApply(
             retained ->
                 context.deleter().createResult(retained.getVersion(), expiry.join().size()));
+  }
+
+  /** Readers of an export pin its version for over an hour, for which erasing now does not wait. */
+  private CompletableFuture<TableState> revokeExpiredExports(
+      TableState state, RetentionPolicy policy) {
+    List<Lease> otherLeases =
+        state.getLeases().values().stream()
+            .filter(lease -> !ExportErasure.protectsExports(lease))
+            .toList();
+    if (!context.options().erasesNow() || otherLeases.size() == state.getLeases().size()) {
+      return completedFuture(state);
+    }
+    return policy
+        .findRetention(state, otherLeases)
+        .thenCompose(
+            decision ->
+                decision.isEmpty()
+                    ? completedFuture(0L)
+                    : BaselinePublisher.findErasedVersion(
+                            engine.getLog(), decision.get().getSequence())
+                        .thenApply(version -> Math.min(version, decision.get().getVersion())))
+        .thenCompose(version -> new ExportErasure(context, version).revokeExports(state));
   }
 
   private CompletableFuture<Void> eraseValues(RetentionPolicy policy) {

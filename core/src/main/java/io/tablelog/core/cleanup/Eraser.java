@@ -148,7 +148,7 @@ final class Eraser {
     CompletableFuture<Void> swept =
         erasure.getProgress().getSweptSequence() == erasure.getBaseline().getSequence()
             ? completedFuture(null)
-            : new ErasureSweep(context, snapshot).deleteCopies().thenCompose(this::recordProgress);
+            : ErasureSweep.deleteCopies(context, snapshot).thenCompose(this::recordProgress);
     return swept.thenCompose(
         unused -> Futures.repeatStep(() -> redactStep(erasure.getBaseline().getSequence())));
   }

@@ -20,13 +20,31 @@ import java.util.concurrent.CompletableFuture;
  */
 record ErasureSweep(CleanupContext context, CleanupSnapshot snapshot) {
   /** Yields the progress to record. */
-  CompletableFuture<ErasureProgress> deleteCopies() {
+  static CompletableFuture<ErasureProgress> deleteCopies(
+      CleanupContext context, CleanupSnapshot snapshot) {
+    Baseline baseline = snapshot.getErasure().getBaseline();
+    return new ExportErasure(context, baseline.getErasedVersion())
+        .revokeExports(snapshot.state())
+        .thenApply(CleanupSnapshot::of)
+        .thenCompose(
+            head ->
+                head.getErasure().getBaseline().equals(baseline)
+                    ? new ErasureSweep(context, head).deleteGarbage()
+                    : deleteCopies(context, head));
+  }
+
+  private CompletableFuture<ErasureProgress> deleteGarbage() {
     ObjectStore store = context.engine().getStore();
     FullSweep fullSweep = new FullSweep(context, snapshot);
     // A concurrent pass may have expired more versions than this one has swept.
     return new ExpiredVersionSweep(context, snapshot, fullSweep)
         .sweepVersions()
         .thenCompose(unused -> new ClosedLeaseSweep(context, snapshot).sweepLeases())
+        .thenCompose(unused -> new ExportSweep(context, snapshot).sweepExports())
+        .thenCompose(
+            unused ->
+                new ExportErasure(context, getBaseline().getErasedVersion())
+                    .deleteSnapshots(snapshot.state()))
         .thenCompose(unused -> deleteCheckpoints())
         .thenCompose(
             unused ->

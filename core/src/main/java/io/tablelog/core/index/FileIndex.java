@@ -161,7 +161,7 @@ public final class FileIndex {
                 new DeltaScan(predicate, statistics, sources.partitionFieldIds(), store, executor)
                     .scanChanges(indexes, baseVersion))
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
-}
+  }
 
   /** Passes every file, with {@code statistics}, to {@code visitor} on the background executor. */
   public CompletableFuture<Void> visitFiles(
