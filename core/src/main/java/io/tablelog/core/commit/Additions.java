@@ -2,20 +2,26 @@ package io.tablelog.core.commit;
 
 import static io.tablelog.core.commit.Refusals.requireCondition;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.ConsumedUpload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.index.LoadedSet;
+import io.tablelog.core.runtime.Futures;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,23 +37,42 @@ final class Additions {
 
   /** Throws a ServiceException or an IllegalArgumentException if a file cannot be added. */
   Additions(DataChange change, ChangedFiles files) {
-    this.change = change;
+    this(change, files.addedLists(), new RemovedPaths(files.removedLists()));
+  }
 
-    Map<String, DataFile> removedByPath =
-        Maps.uniqueIndex(files.getRemoved(), DataFile::getPhysicalPath);
-    for (DataFile file : files.getAdded()) {
-      String path = file.getPhysicalPath();
-      addFile(file, path, removedByPath.get(path));
+  private Additions(DataChange change, List<FileList> addedLists, RemovedPaths removed) {
+    this.change = change;
+    for (DataFile file : Iterables.concat(addedLists)) {
+      addFile(file, file.getPhysicalPath(), removed.findReplaced(file));
     }
+  }
+
+  /** Like the constructor, with one task on {@code executor} for each staged part. */
+  static CompletableFuture<Additions> checkSets(
+      DataChange change, LoadedSet added, LoadedSet removed, Executor executor) {
+    RemovedPaths paths = new RemovedPaths(removed.listFiles());
+    return Futures.collectResults(
+            added.listGroups().stream()
+                .map(
+                    lists ->
+                        CompletableFuture.supplyAsync(
+                            () -> new Additions(change, lists, paths), executor))
+                .toList())
+        .thenApply(
+            groups -> {
+              Additions all = groups.get(0);
+              groups.subList(1, groups.size()).forEach(all::addResult);
+              return all;
+            });
   }
 
   /** Adds the result for the files of {@code base}, except for those of {@code superseded}. */
   void addUnchangedFiles(Additions base, Additions superseded) {
-    base.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, digest, Long::sum));
+    addResult(base);
     superseded.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, -digest, Long::sum));
-    fileUploads.addAll(Multisets.difference(base.fileUploads, superseded.fileUploads));
-    vectorPaths.addAll(Multisets.difference(base.vectorPaths, superseded.vectorPaths));
-    replacedFileCount += base.replacedFileCount - superseded.replacedFileCount;
+    Multisets.removeOccurrences(fileUploads, superseded.fileUploads);
+    Multisets.removeOccurrences(vectorPaths, superseded.vectorPaths);
+    replacedFileCount -= superseded.replacedFileCount;
   }
 
   long getReplacedFileCount() {
@@ -80,6 +105,13 @@ final class Additions {
                     .setDataKeyDigest(upload.getValue())
                     .build())
         .toList();
+  }
+
+  private void addResult(Additions other) {
+    other.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, digest, Long::sum));
+    fileUploads.addAll(other.fileUploads);
+    vectorPaths.addAll(other.vectorPaths);
+    replacedFileCount += other.replacedFileCount;
   }
 
   private void addFile(DataFile file, String path, @Nullable DataFile replaced) {

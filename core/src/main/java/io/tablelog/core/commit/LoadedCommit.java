@@ -18,6 +18,7 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ record LoadedCommit(
       return completedFuture(
           new LoadedCommit(
               request.getRecord(),
-              VerifiedLists.verifyAll(change, LoadedSet.EMPTY, LoadedSet.EMPTY),
+              VerifiedLists.createEmpty(change),
               new ReadSet(request, ChangedFiles.NONE),
               RowIdAssignment.NONE,
               null,
@@ -56,27 +57,31 @@ record LoadedCommit(
     Function<FileSet, CompletableFuture<LoadedSet>> loadSet =
         set ->
             previous == null ? FileSets.loadVerified(set, parts) : FileSets.loadAmended(set, parts);
+    Executor executor =
+        isStaged(request)
+            ? parts.getScheduler().getUrgentExecutor()
+            : MoreExecutors.directExecutor();
+    CompletableFuture<LoadedSet> addedSet = loadSet.apply(change.getAdded());
+    CompletableFuture<LoadedSet> removedSet = loadSet.apply(change.getRemoved());
     CompletableFuture<VerifiedLists> lists =
-        loadSet
-            .apply(change.getAdded())
-            .thenCombineAsync(
-                loadSet.apply(change.getRemoved()),
-                (added, removed) ->
-                    previous == null
-                        ? VerifiedLists.verifyAll(change, added, removed)
-                        : VerifiedLists.verifyDifference(previous, change, added, removed),
-                isStaged(request)
-                    ? parts.getScheduler().getUrgentExecutor()
-                    : MoreExecutors.directExecutor());
+        addedSet.thenCompose(
+            added ->
+                removedSet.thenComposeAsync(
+                    removed ->
+                        previous == null
+                            ? VerifiedLists.verifyAll(change, added, removed, executor)
+                            : completedFuture(
+                                VerifiedLists.verifyDifference(previous, change, added, removed)),
+                    executor));
     return Futures.recoverFailure(
-        lists.thenApply(verified -> createCommit(request, verified, null)),
+        lists.thenCombine(
+            addedSet.thenApplyAsync(RowIdAssignment::new, executor),
+            (verified, rowIds) -> createCommit(request, verified, rowIds, null)),
         DamagedPartException.class,
         damage ->
             completedFuture(
                 createCommit(
-                    request,
-                    VerifiedLists.verifyAll(change, LoadedSet.EMPTY, LoadedSet.EMPTY),
-                    damage)));
+                    request, VerifiedLists.createEmpty(change), RowIdAssignment.NONE, damage)));
   }
 
   ChangedFiles getFiles() {
@@ -93,7 +98,10 @@ record LoadedCommit(
   }
 
   private static LoadedCommit createCommit(
-      CommitRequest request, VerifiedLists lists, @Nullable DamagedPartException damage) {
+      CommitRequest request,
+      VerifiedLists lists,
+      RowIdAssignment rowIds,
+      @Nullable DamagedPartException damage) {
     ChangedFiles files = lists.getFiles();
     Additions additions = lists.additions();
     LogRecord.Builder record = request.getRecord().toBuilder();
@@ -110,7 +118,7 @@ record LoadedCommit(
         record.build(),
         lists,
         new ReadSet(request, files),
-        new RowIdAssignment(lists.added()),
+        rowIds,
         findPartitionFieldIds(files),
         usesVersion2(change, files),
         damage);

@@ -7,7 +7,6 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.Lineage;
 import io.tablelog.core.index.LoadedSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Gives row ids to the added files that have none. It is prepared outside the commit loop, which
@@ -23,10 +22,7 @@ final class RowIdAssignment {
 
   RowIdAssignment(LoadedSet added) {
     inlineFiles = added.inlineFiles();
-    groups =
-        Stream.concat(added.parts().stream(), Stream.of(List.of(inlineFiles)))
-            .map(UnnumberedFiles::new)
-            .toList();
+    groups = added.listGroups().stream().map(UnnumberedFiles::new).toList();
   }
 
   long countRowIds() {

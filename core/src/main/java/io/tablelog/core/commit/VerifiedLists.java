@@ -9,6 +9,8 @@ import io.tablelog.core.index.LoadedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * The file lists of a data change, after all checks that need no table state.
@@ -21,9 +23,16 @@ record VerifiedLists(
     Additions additions,
     long liveVersion,
     List<FileList> uncheckedRemovals) {
-  static VerifiedLists verifyAll(DataChange change, LoadedSet added, LoadedSet removed) {
-    ChangedFiles files = new ChangedFiles(added.listFiles(), removed.listFiles());
-    return new VerifiedLists(added, removed, new Additions(change, files), 0, files.removedLists());
+  static VerifiedLists createEmpty(DataChange change) {
+    return new VerifiedLists(
+        LoadedSet.EMPTY, LoadedSet.EMPTY, new Additions(change, ChangedFiles.NONE), 0, List.of());
+  }
+
+  static CompletableFuture<VerifiedLists> verifyAll(
+      DataChange change, LoadedSet added, LoadedSet removed, Executor executor) {
+    return Additions.checkSets(change, added, removed, executor)
+        .thenApply(
+            additions -> new VerifiedLists(added, removed, additions, 0, removed.listFiles()));
   }
 
   /** Checks only the paths at which {@code change} may differ from that of {@code previous}. */

@@ -28,9 +28,13 @@ final class ByteReader {
   /** Reads a non-negative LEB128 integer, and refuses any but its shortest encoding. */
   long readVarint() {
     int first = readByte();
-    if (first < 0x80) {
-      return first;
-    }
+    return first < 0x80 ? first : readLongVarint(first);
+  }
+
+  /**
+   * Apart from {@link #readVarint}, so that the compiler inlines that for the usual single byte.
+   */
+  private long readLongVarint(int first) {
     long value = first & 0x7F;
     for (int shift = 7; shift < Long.SIZE - 1; shift += 7) {
       int next = readByte();

@@ -43,7 +43,11 @@ final class ByteWriter {
 
   private void reserveBytes(int count) {
     if (count > bytes.length - length) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), 2 * bytes.length));
+      growArray(count);
     }
+  }
+
+  private void growArray(int count) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), 2 * bytes.length));
   }
 }

@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.CodedOutputStream;
 import io.tablelog.core.schema.Value;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   public static final int MAX_ENCODED_BYTE_COUNT = 1 << 20;
 
   private static final long serialVersionUID = 1L;
-  private static final int HAS_FIELD_IDS = 1;
+  static final int HAS_FIELD_IDS = 1;
 
   /** Follows the identity if statistics are omitted. No column's statistics start like this. */
   private static final byte[] OMISSION_MARKER = {0, 0x40};
@@ -41,7 +42,8 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   final int offset;
   final int end;
 
-  /** Where the identity ends, or 0 before the first use. Any thread computes the same value. */
+  // These offsets are 0 before their first use. Any thread computes the same values.
+  private transient int flagsOffset;
   private transient int identityEnd;
 
   DataFile(byte[] bytes, int offset, int end) {
@@ -62,13 +64,18 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    */
   public static DataFile fromBytes(byte[] bytes) {
     DataFile file = new DataFile(bytes.clone(), 0, bytes.length);
-    file.checkEncoding();
+    FileValidator.checkEncoding(file);
     return file;
   }
 
   /** Returns a copy of the encoding. */
   public byte[] toBytes() {
     return Arrays.copyOfRange(bytes, offset, end);
+  }
+
+  /** Returns the size of the encoding in a {@link FileList}, with its length prefix. */
+  public int getListedByteCount() {
+    return CodedOutputStream.computeUInt32SizeNoTag(end - offset) + end - offset;
   }
 
   /** Returns a builder with this file's values. */
@@ -131,19 +138,17 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns whether the Parquet schema has field ids. Otherwise columns match by name. */
   public boolean hasFieldIds() {
-    return (seekFlags().readByte() & HAS_FIELD_IDS) != 0;
+    return (getFlags() & HAS_FIELD_IDS) != 0;
   }
 
   /** Returns the size of the Parquet file. */
   public long getByteCount() {
-    ByteReader reader = seekFlags();
-    reader.readByte();
-    return reader.readVarint();
+    return new ByteReader(bytes, getFlagsOffset() + 1, end).readVarint();
   }
 
   /** Returns the number of rows in the Parquet file, deleted ones included. */
   public long getPhysicalRowCount() {
-    return seekRowCount().readVarint();
+    return new ByteReader(bytes, skipCounts(1), end).readVarint();
   }
 
   /** Returns the number of rows that the deletion vector does not delete. */
@@ -157,11 +162,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   public long getDeletedRowCount() {
-    return findDeletionVector().map(DeletionVector::cardinality).orElse(0L);
+    return FileAttributes.hasVector(getFlags())
+        ? findDeletionVector().orElseThrow().cardinality()
+        : 0;
   }
 
   public Optional<DeletionVector> findDeletionVector() {
-    return FileAttributes.hasVector(seekFlags().readByte())
+    return FileAttributes.hasVector(getFlags())
         ? getAttributes().deletionVector()
         : Optional.empty();
   }
@@ -169,13 +176,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   /** Returns this file with {@code vector} in place of any that it has. */
   public DataFile withDeletionVector(DeletionVector vector) {
     DataFile file = withAttributes(getAttributes().withDeletionVector(vector));
-    file.checkCardinality();
+    FileValidator.checkCardinality(file);
     return file;
   }
 
   /** Returns whether a commit has given this file its first row id and its added version. */
   public boolean hasLineage() {
-    return FileAttributes.hasLineage(seekFlags().readByte());
+    return FileAttributes.hasLineage(getFlags());
   }
 
   /** Returns an equal file with no first row id and no added version. */
@@ -184,22 +191,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   public FileAttributes getAttributes() {
-    ByteReader reader = seekFlags();
-    int flags = reader.readByte();
-    reader.skipVarints(2);
-    return FileAttributes.readAttributes(flags, reader);
+    return FileAttributes.readAttributes(getFlags(), new ByteReader(bytes, skipCounts(2), end));
   }
 
   /** Returns this file with other {@code attributes}, and so with another identity. */
   public DataFile withAttributes(FileAttributes attributes) {
-    ByteReader reader = seekFlags();
-    ByteWriter writer = new ByteWriter(reader.position - offset);
-    writer.writeBytes(bytes, offset, reader.position);
-    writer.writeByte((reader.readByte() & HAS_FIELD_IDS) | attributes.getFlags());
-    writer.writeVarint(reader.readVarint());
-    writer.writeVarint(reader.readVarint());
-    attributes.writeTo(writer);
-    writer.writeBytes(bytes, getIdentityEnd(), end);
+    ByteWriter writer = new ByteWriter(end - offset);
+    writeWithAttributes(attributes, writer);
     return new DataFile(writer.toBytes(), 0, writer.length);
   }
 
@@ -271,14 +269,10 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    * does not change. A digest is the wrapping sum of these hashes.
    */
   public long computeHash() {
-    ByteReader reader = seekFlags();
-    long contentHash = computeContentHash(reader.position);
-    int flags = reader.readByte();
-    if (flags <= HAS_FIELD_IDS) {
-      return contentHash;
-    }
-    reader.skipVarints(2);
-    return contentHash + FileAttributes.readAttributes(flags, reader).computeHash(contentHash);
+    long contentHash = computeContentHash();
+    return getFlags() <= HAS_FIELD_IDS
+        ? contentHash
+        : contentHash + getAttributes().computeHash(contentHash);
   }
 
   /** Returns the share of {@link #computeHash} that comes from the lineage. */
@@ -288,7 +282,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns a 64-bit hash that depends only on the path. */
   public long computePathHash() {
-    return hashRange(seekPath().position, seekFlags().position);
+    return hashRange(FileOffsets.skipPartition(bytes, offset), getFlagsOffset());
   }
 
   /**
@@ -296,7 +290,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    * lexicographic order, sort keys and encodings order files as {@link #compareTo} does.
    */
   public byte[] getSortKey() {
-    return Arrays.copyOfRange(bytes, offset, seekFlags().position);
+    return Arrays.copyOfRange(bytes, offset, getFlagsOffset());
   }
 
   /** Compares the encoding with {@code key} in unsigned lexicographic order. */
@@ -345,27 +339,12 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
         .formatted(getPhysicalPath(), getPartition(), getPhysicalRowCount(), getByteCount());
   }
 
-  void checkEncoding() {
-    checkArgument(
-        end - offset <= MAX_ENCODED_BYTE_COUNT,
-        "File description has %s bytes, above the limit of %s",
-        end - offset,
-        MAX_ENCODED_BYTE_COUNT);
-    ByteReader reader = seekPath();
-    PathCodec.PARQUET.checkPath(reader);
-    int flags = reader.readByte();
-    checkArgument(
-        flags <= (HAS_FIELD_IDS | FileAttributes.ALL_FLAGS), "File has unknown flags=%s", flags);
-    reader.skipVarints(2);
-    FileAttributes.skipAttributes(flags, reader);
-    identityEnd = reader.position;
-    // Reading a varint checks it, and the lineage is nothing else.
-    if (!FileAttributes.hasOnlyLineage(flags)) {
-      checkAttributes();
-    }
-    for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
-      cursor.checkBounds();
-    }
+  void writeWithAttributes(FileAttributes attributes, ByteWriter writer) {
+    writer.writeBytes(bytes, offset, getFlagsOffset());
+    writer.writeByte((getFlags() & HAS_FIELD_IDS) | attributes.getFlags());
+    writer.writeBytes(bytes, getFlagsOffset() + 1, skipCounts(2));
+    attributes.writeTo(writer);
+    writer.writeBytes(bytes, getIdentityEnd(), end);
   }
 
   /** Like {@link #retainStatistics} for no field, without parsing the statistics. */
@@ -384,29 +363,19 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   StatisticsCursor seekStatistics() {
-    ByteReader reader = new ByteReader(bytes, getIdentityEnd(), end);
-    if (omitsStatistics()) {
+    return seekStatistics(getIdentityEnd());
+  }
+
+  /**
+   * Returns a cursor on the statistics that follow the identity, which ends at {@code position}.
+   */
+  StatisticsCursor seekStatistics(int position) {
+    ByteReader reader = new ByteReader(bytes, position, end);
+    if (hasOmissionMarker(position)) {
       reader.position += OMISSION_MARKER.length;
       reader.readFixedLong();
     }
     return new StatisticsCursor(reader);
-  }
-
-  private void checkAttributes() {
-    checkArgument(
-        compareTo(withAttributes(getAttributes())) == 0,
-        "The attributes of path=%s are not in their canonical encoding",
-        getPhysicalPath());
-    checkCardinality();
-  }
-
-  private void checkCardinality() {
-    long deletedCount = getDeletedRowCount();
-    checkArgument(
-        deletedCount <= getPhysicalRowCount(),
-        "The deletion vector has cardinality=%s, above rowCount=%s",
-        deletedCount,
-        getPhysicalRowCount());
   }
 
   /** Returns a writer that holds the identity, the omission marker and the content hash. */
@@ -431,61 +400,57 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns the hash of the encoding with no attributes and all original statistics. */
   long computeContentHash() {
-    return computeContentHash(seekFlags().position);
-  }
-
-  private long computeContentHash(int flagsOffset) {
-    ByteReader reader = new ByteReader(bytes, flagsOffset, end);
-    int flags = reader.readByte();
-    reader.skipVarints(2);
-    int attributesOffset = reader.position;
-    FileAttributes.skipAttributes(flags, reader);
-    int statisticsOffset = reader.position;
-    if (hasOmissionMarker(statisticsOffset)) {
-      reader.position += OMISSION_MARKER.length;
-      return reader.readFixedLong();
+    if (omitsStatistics()) {
+      return new ByteReader(bytes, getIdentityEnd() + OMISSION_MARKER.length, end).readFixedLong();
     }
-    if (attributesOffset == statisticsOffset) {
+    if (getFlags() <= HAS_FIELD_IDS) {
       return hashRange(offset, end);
     }
-    byte[] content = new byte[attributesOffset - offset + end - statisticsOffset];
-    System.arraycopy(bytes, offset, content, 0, attributesOffset - offset);
-    System.arraycopy(
-        bytes, statisticsOffset, content, attributesOffset - offset, end - statisticsOffset);
-    content[flagsOffset - offset] = (byte) (flags & HAS_FIELD_IDS);
-    return Hashing.farmHashFingerprint64().hashBytes(content).asLong();
+    ByteWriter content = new ByteWriter(end - offset);
+    writeWithAttributes(FileAttributes.NONE, content);
+    return Hashing.farmHashFingerprint64().hashBytes(content.bytes, 0, content.length).asLong();
   }
 
   int getIdentityEnd() {
-    int knownEnd = identityEnd;
-    if (knownEnd != 0) {
-      return knownEnd;
+    int known = identityEnd;
+    return known != 0 ? known : locateIdentityEnd();
+  }
+
+  private int locateIdentityEnd() {
+    int flags = getFlags();
+    int position = skipCounts(2 + FileAttributes.countVarints(flags));
+    if (FileAttributes.hasVector(flags)) {
+      ByteReader reader = new ByteReader(bytes, position, end);
+      DeletionVector.skipVector(reader);
+      position = reader.position;
     }
-    ByteReader reader = seekFlags();
-    int flags = reader.readByte();
-    reader.skipVarints(2);
-    FileAttributes.skipAttributes(flags, reader);
-    identityEnd = reader.position;
+    identityEnd = position;
+    return position;
+  }
+
+  private int getFlagsOffset() {
+    int known = flagsOffset;
+    return known != 0 ? known : locateFlags();
+  }
+
+  private int locateFlags() {
+    ByteReader reader = seekPath();
+    PathCodec.skipPath(reader);
+    flagsOffset = reader.position;
     return reader.position;
   }
 
+  private int getFlags() {
+    return bytes[getFlagsOffset()];
+  }
+
+  /** Returns the offset after the first {@code count} varints that follow the flags. */
+  private int skipCounts(int count) {
+    return FileOffsets.skipVarints(bytes, getFlagsOffset() + 1, count);
+  }
+
   private ByteReader seekPath() {
-    ByteReader reader = new ByteReader(bytes, offset, end);
-    Partition.skipPartition(reader);
-    return reader;
-  }
-
-  private ByteReader seekFlags() {
-    ByteReader reader = seekPath();
-    PathCodec.skipPath(reader);
-    return reader;
-  }
-
-  private ByteReader seekRowCount() {
-    ByteReader reader = seekFlags();
-    reader.readByte();
-    reader.readVarint();
-    return reader;
+    return new ByteReader(bytes, FileOffsets.skipPartition(bytes, offset), end);
   }
 
   private long hashRange(int start, int limit) {
@@ -580,7 +545,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
       statistics.sort(Comparator.comparingInt(ColumnStatistics::fieldId));
       statistics.forEach(column -> StatisticsCursor.writeStatistics(column, writer));
       DataFile file = new DataFile(writer.toBytes(), 0, writer.length);
-      file.checkEncoding();
+      FileValidator.checkEncoding(file);
       return file;
     }
   }

@@ -95,11 +95,11 @@ public record FileAttributes(
             : Optional.of(DeletionVector.readVector(reader)));
   }
 
-  static void skipAttributes(int flags, ByteReader reader) {
-    reader.skipVarints(Integer.bitCount(flags & VARINT_FLAGS));
-    if ((flags & HAS_VECTOR) != 0) {
-      DeletionVector.skipVector(reader);
-    }
+  /**
+   * Returns how many varints precede the vector among the attributes that {@code flags} announces.
+   */
+  static int countVarints(int flags) {
+    return Integer.bitCount(flags & VARINT_FLAGS);
   }
 
   int getFlags() {

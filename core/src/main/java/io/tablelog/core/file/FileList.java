@@ -15,9 +15,13 @@ import java.util.RandomAccess;
  * An immutable list of files, stored as concatenated, length-prefixed encodings. The log, the wire
  * and the index all use this form, so moving files between them is a byte copy.
  */
-public final class FileList extends AbstractList<DataFile> implements RandomAccess, Serializable {
+public final class FileList extends AbstractList<DataFile>
+    implements FileSequence, RandomAccess, Serializable {
   private static final long serialVersionUID = 1L;
   private static final int OBJECT_OVERHEAD_BYTE_COUNT = 80;
+
+  /** The size of a description without statistics, from which offsets are allocated. */
+  private static final int SMALL_FILE_BYTE_COUNT = 40;
 
   /** The list with no files. */
   public static final FileList EMPTY = new FileList(new byte[0], new int[1], 0, 0);
@@ -40,8 +44,15 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     if (files instanceof FileList list) {
       return list;
     }
-    Builder builder = new Builder(0);
-    files.forEach(builder::addFile);
+    DataFile[] array = files.toArray(DataFile[]::new);
+    int byteCount = 0;
+    for (DataFile file : array) {
+      byteCount = Math.addExact(byteCount, file.getListedByteCount());
+    }
+    Builder builder = new Builder(byteCount);
+    for (DataFile file : array) {
+      builder.addFile(file);
+    }
     return builder.build();
   }
 
@@ -54,6 +65,22 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     Builder files = new Builder(byteCount);
     lists.forEach(files::addAll);
     return files.build();
+  }
+
+  /** Returns the path hashes of the files of {@code lists}, in ascending order. */
+  public static long[] sortPathHashes(List<FileList> lists) {
+    int fileCount = 0;
+    for (FileList list : lists) {
+      fileCount += list.size;
+    }
+    long[] hashes = new long[fileCount];
+    for (FileList list : lists) {
+      for (int index = 0; index < list.size; index++) {
+        hashes[--fileCount] = list.get(index).computePathHash();
+      }
+    }
+    Arrays.sort(hashes);
+    return hashes;
   }
 
   /**
@@ -72,7 +99,7 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
    * length prefixes.
    */
   public static FileList wrapTrusted(byte[] bytes) {
-    int[] offsets = new int[bytes.length / 64 + 2];
+    int[] offsets = new int[bytes.length / SMALL_FILE_BYTE_COUNT + 2];
     int size = 0;
     for (ByteReader reader = new ByteReader(bytes, 0, bytes.length); reader.hasRemaining(); ) {
       reader.skipString();
@@ -87,7 +114,7 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
   /** Throws {@link IllegalArgumentException} if any file's encoding is malformed. */
   public void checkEncoding() {
     for (int index = 0; index < size; index++) {
-      get(index).checkEncoding();
+      FileValidator.checkEncoding(get(index));
     }
   }
 
@@ -97,11 +124,12 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
   }
 
   /** Returns the size of {@link #toBytes}. */
+  @Override
   public int getEncodedByteCount() {
     return offsets[firstIndex + size] - offsets[firstIndex];
   }
 
-  /** Returns the heap memory that this list retains, unless it is a view of a larger one. */
+  @Override
   public long getMemoryByteCount() {
     return OBJECT_OVERHEAD_BYTE_COUNT + (long) Integer.BYTES * size + getEncodedByteCount();
   }
@@ -167,16 +195,20 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     /** Creates a builder that grows when it exceeds {@code expectedByteCount}. */
     public Builder(int expectedByteCount) {
       writer = new ByteWriter(expectedByteCount);
-      offsets = new int[expectedByteCount / 64 + 2];
+      offsets = new int[expectedByteCount / SMALL_FILE_BYTE_COUNT + 2];
     }
 
     @CanIgnoreReturnValue
     public Builder addFile(DataFile file) {
-      reserveFiles(1);
-      writer.writeVarint(file.end - file.offset);
-      writer.writeBytes(file.bytes, file.offset, file.end);
-      offsets[++size] = writer.length;
+      addEncoding(file.bytes, file.offset, file.end);
       return this;
+    }
+
+    void addEncoding(byte[] encoding, int offset, int end) {
+      reserveFiles(1);
+      writer.writeVarint(end - offset);
+      writer.writeBytes(encoding, offset, end);
+      offsets[++size] = writer.length;
     }
 
     @CanIgnoreReturnValue
@@ -199,6 +231,11 @@ public final class FileList extends AbstractList<DataFile> implements RandomAcce
     /** Returns the files added so far, in arrays with no unused capacity. */
     public FileList build() {
       return new FileList(writer.toBytes(), Arrays.copyOf(offsets, size + 1), 0, size);
+    }
+
+    /** Like {@link #build}, but saves a copy by keeping the unused capacity. */
+    FileList buildUntrimmed() {
+      return new FileList(writer.bytes, offsets, 0, size);
     }
 
     private void reserveFiles(int count) {

@@ -25,12 +25,12 @@ public final class FileSummary {
 
   /** Adds a file, which must have the same partition fields as the earlier ones. */
   public void addFile(DataFile file) {
-    Partition partition = file.getPartition();
     if (lastPartition == null) {
-      partitionFieldIds = partition.getFieldIds();
+      partitionFieldIds = file.getPartition().getFieldIds();
       createColumns(file);
     }
-    if (!partition.equals(lastPartition)) {
+    if (lastPartition == null || !file.isInPartition(lastPartition)) {
+      Partition partition = file.getPartition();
       checkArgument(
           partition.getFieldIds().equals(partitionFieldIds),
           "%s does not have partitionFieldIds=%s",

@@ -37,12 +37,12 @@ public final class Partition implements Comparable<Partition>, Serializable {
 
   static Partition readPartition(ByteReader reader) {
     int start = reader.position;
-    skipPartition(reader);
+    checkPartition(reader);
     return new Partition(Arrays.copyOfRange(reader.bytes, start, reader.position));
   }
 
   /** Skips a partition, and refuses a malformed one. */
-  static void skipPartition(ByteReader reader) {
+  static void checkPartition(ByteReader reader) {
     while (reader.readInt() != TERMINATOR) {
       readValue(reader, null);
     }

@@ -71,10 +71,10 @@ enum PathCodec {
     return reader.readByte() == VERBATIM ? null : readUpload(reader);
   }
 
+  /** Skips a path that has been checked. */
   static void skipPath(ByteReader reader) {
     if (reader.readByte() != VERBATIM) {
-      reader.readVarint();
-      reader.readVarint();
+      reader.position = FileOffsets.skipVarints(reader.bytes, reader.position, 2);
     }
     reader.skipString();
   }

@@ -38,17 +38,20 @@ public final class UnnumberedFiles {
   public static List<FileList> assignLineage(List<FileList> lists, Lineage lineage) {
     List<FileList> numberedLists = new ArrayList<>();
     long nextRowId = lineage.getFirstRowId();
+    ByteWriter encoding = new ByteWriter(128);
     for (FileList list : lists) {
       FileList.Builder numbered = new FileList.Builder(list.getEncodedByteCount() * 5 / 4);
       for (DataFile file : list) {
         if (file.hasLineage()) {
           numbered.addFile(file);
         } else {
-          numbered.addFile(
-              file.withAttributes(
-                  file.getAttributes()
-                      .withFirstRowId(nextRowId)
-                      .withAddedVersion(lineage.getAddedVersion())));
+          encoding.length = 0;
+          file.writeWithAttributes(
+              file.getAttributes()
+                  .withFirstRowId(nextRowId)
+                  .withAddedVersion(lineage.getAddedVersion()),
+              encoding);
+          numbered.addEncoding(encoding.bytes, 0, encoding.length);
           nextRowId += file.getPhysicalRowCount();
         }
       }

@@ -1,9 +1,6 @@
 package io.tablelog.core.index;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.core.file.ColumnStatistics;
-import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.part.Cacheable;
 import io.tablelog.core.schema.Value;
 import java.util.ArrayList;
@@ -172,10 +169,7 @@ final class BoundsIndex implements Cacheable {
       SortedFiles files, int fieldId, boolean isFloatingPoint) {
     byte[] @Nullable [] bounds = new byte[2 * files.getFileCount()][];
     int position = 0;
-    List<FileList> slices =
-        files.createInput(List.of(new Span(0, files.getFileCount())), false).slices();
-    for (DataFile file : Iterables.concat(slices)) {
-      ColumnStatistics statistics = file.findStatistics(fieldId);
+    for (ColumnStatistics statistics : files.listStatistics(fieldId)) {
       if (statistics != null) {
         bounds[position] = toBytes(statistics.lowerBound());
         boolean mayHaveNan = isFloatingPoint && statistics.nanCount() != 0;

@@ -57,15 +57,18 @@ final class ColumnarPartCodec {
     FilePart body =
         new FilePart(omitStatistics(part.added()), omitStatistics(part.removed()), columnSections);
     FilePartSummary summary =
-        PartCodec.summarizePart(new FilePart(part.added(), body.removed()), tier).toBuilder()
+        PartCodec.summarizePart(
+                new FilePart(part.added(), body.removed()), body.computeDigest(), tier)
+            .toBuilder()
             .setBody(writeSection(PartCodec.encodeBody(body), object))
             .setBodyFileByteCount(body.getEncodedByteCount())
             .build();
+    FilePart packedBody = body.packFiles();
     return writer
         .writePart(object.toByteArray())
         .thenApply(
             reference -> {
-              writer.getStore().putCached(reference, PartCodec.FILES, body);
+              writer.getStore().putCached(reference, PartCodec.FILES, packedBody);
               return reference.toBuilder().setFiles(summary).build();
             });
   }
@@ -78,7 +81,7 @@ final class ColumnarPartCodec {
         part.getFiles().getBody(),
         PartCodec.FILES,
         priority,
-        bytes -> PartCodec.decodeBody(bytes, MAX_BYTE_COUNT));
+        bytes -> PartCodec.decodeBody(bytes, MAX_BYTE_COUNT).packFiles());
   }
 
   /** Returns the files with all their statistics, in one request. */

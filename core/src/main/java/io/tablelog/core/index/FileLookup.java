@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.ImmutableSortedSet;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
 /** Searches for many files, in each source that may hold one. */
 final class FileLookup {
   private static final int LOAD_CONCURRENCY = 64;
+  private static final int SLICE_FILE_COUNT = 128;
 
   private final DataFile[] files;
   private final AtomicIntegerArray netCounts;
@@ -29,7 +31,7 @@ final class FileLookup {
 
   /** Prepares a lookup of {@code files}, which is not empty. */
   FileLookup(List<DataFile> files, PartStore store) {
-    this.files = files.stream().sorted().distinct().toArray(DataFile[]::new);
+    this.files = ImmutableSortedSet.copyOf(files).toArray(DataFile[]::new);
     this.store = store;
     netCounts = new AtomicIntegerArray(this.files.length);
   }
@@ -145,8 +147,22 @@ final class FileLookup {
   }
 
   private void countPart(FilePart part) {
-    part.added().getBlocks().forEach(block -> countBlock(block, 1));
-    part.removed().getBlocks().forEach(block -> countBlock(block, -1));
+    countSide(part.added(), 1);
+    countSide(part.removed(), -1);
+  }
+
+  /** Reads {@code stored} in short slices, each of which starts where one of the files would be. */
+  private void countSide(SortedFiles stored, int sign) {
+    int fileCount = stored.getFileCount();
+    for (int from = 0; from < fileCount; from += SLICE_FILE_COUNT) {
+      int fileIndex = findIndex(stored.getFile(from).getSortKey());
+      if (fileIndex == files.length) {
+        return;
+      }
+      from = Math.max(from, stored.findIndex(files[fileIndex].getSortKey()));
+      Span span = new Span(from, Math.min(from + SLICE_FILE_COUNT, fileCount));
+      stored.createInput(List.of(span), false).slices().forEach(slice -> countBlock(slice, sign));
+    }
   }
 
   private void countBlock(FileList block, int sign) {

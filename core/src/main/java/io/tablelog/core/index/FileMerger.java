@@ -1,7 +1,9 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -41,6 +43,11 @@ final class FileMerger {
 
   /** Returns true if {@code output} accepted all files. */
   static boolean mergeInputs(List<Input> inputs, Output output) {
+    // Only a cancellation needs the identities, and comparing whole encodings parses nothing.
+    Comparator<DataFile> order =
+        Iterables.any(inputs, input -> input.isRemoval() && input.fileCount() > 0)
+            ? DataFile::compareTo
+            : DataFile::compareEncodings;
     PriorityQueue<Cursor> cursors = new PriorityQueue<>();
     for (Input input : inputs) {
       if (!input.slices().isEmpty()) {
@@ -50,7 +57,9 @@ final class FileMerger {
     while (!cursors.isEmpty()) {
       Cursor lowest = cursors.remove();
       int count =
-          cursors.isEmpty() ? lowest.countRemaining() : lowest.countBelow(cursors.element().head);
+          cursors.isEmpty()
+              ? lowest.countRemaining()
+              : lowest.countBelow(cursors.element().head, order);
       if (count == 0) {
         if (!mergeEqualFiles(lowest, cursors, output)) {
           return false;
@@ -127,8 +136,11 @@ final class FileMerger {
     }
 
     /** Returns how many files of the current slice are below {@code file}. */
-    int countBelow(DataFile file) {
-      return Search.findNext(index, slice.size(), i -> slice.get(i).compareTo(file) >= 0) - index;
+    int countBelow(DataFile file, Comparator<DataFile> order) {
+      return order.compare(head, file) >= 0
+          ? 0
+          : Search.findNext(index + 1, slice.size(), i -> order.compare(slice.get(i), file) >= 0)
+              - index;
     }
 
     FileList sliceFiles(int count) {
@@ -158,12 +170,12 @@ final class FileMerger {
           return false;
         }
       }
-      return skipFiles(countBelow(file));
+      return skipFiles(countBelow(file, DataFile::compareTo));
     }
 
     @Override
     public int compareTo(Cursor other) {
-      return head.compareTo(other.head);
+      return head.compareEncodings(other.head);
     }
   }
 }

@@ -42,6 +42,15 @@ record FilePart(SortedFiles added, SortedFiles removed, List<ColumnSection> colu
     return new FilePart(added.withStatistics(statistics), removed);
   }
 
+  /** Returns the same change in less memory, for the cache. */
+  FilePart packFiles() {
+    return new FilePart(added.packFiles(), removed.packFiles(), columnSections);
+  }
+
+  long computeDigest() {
+    return added.computeDigest() - removed.computeDigest();
+  }
+
   /** Returns the opposite change. */
   FilePart negateFiles() {
     return new FilePart(/* added= */ removed, /* removed= */ added);

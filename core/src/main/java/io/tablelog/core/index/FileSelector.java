@@ -1,7 +1,9 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
@@ -15,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the added files of a source that a predicate may match. Every strategy ends in {@link
- * BoundPredicate#mayMatch}. Removed files are selected by key range alone, so an addition is never
- * selected without its removal.
+ * Selects the added files of a source that a predicate may match. Every strategy gives the result
+ * of {@link BoundPredicate#mayMatch}. Removed files are selected by key range alone, so an addition
+ * is never selected without its removal.
  */
 final class FileSelector {
   private static final int MAX_UNINDEXED_FILE_COUNT = 256;
@@ -33,6 +35,7 @@ final class FileSelector {
   private final LoadPriority priority;
   private final ScanExecutor executor;
   private final boolean readsStatistics;
+  private final boolean matchesWholeRanges;
   private final @Nullable BoundsQuery boundsQuery;
 
   /** {@code mayIndexBounds} is false when bounds indexes would be evicted before their next use. */
@@ -49,6 +52,7 @@ final class FileSelector {
     this.executor = executor;
     List<Integer> fieldIds = listFilteredFieldIds(predicate, partitionFieldIds);
     readsStatistics = !fieldIds.isEmpty();
+    matchesWholeRanges = PartitionRanges.areExact(predicate, partitionFieldIds);
     this.statistics = statistics.withFields(fieldIds);
     this.predicate = readsStatistics ? moveStatisticsFirst(predicate, fieldIds) : predicate;
     boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
@@ -203,28 +207,47 @@ final class FileSelector {
 
   /** Evaluates the predicate for each file, or once per partition if it reads no statistics. */
   private List<Span> filterSpans(SortedFiles files, List<Span> spans) {
-    if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
+    if (matchesWholeRanges) {
       return spans;
     }
     List<Span> matches = new ArrayList<>();
     for (Span span : spans) {
-      for (int from = span.from(); from < span.to(); ) {
-        executor.checkCancellation();
-        int to = readsStatistics ? from + 1 : findPartitionEnd(files, from, span.to());
-        if (predicate.mayMatch(files.describeFile(from))) {
-          appendSpan(matches, from, to);
-        }
-        from = to;
+      if (readsStatistics) {
+        filterFiles(files, span, matches);
+      } else {
+        filterPartitions(files, span, matches);
       }
     }
     return matches;
   }
 
-  private static int findPartitionEnd(SortedFiles files, int from, int limit) {
-    Partition partition = files.getFile(from).getPartition();
-    return files.getFile(limit - 1).isInPartition(partition)
-        ? limit
-        : Search.findNext(from + 1, limit, i -> !files.getFile(i).isInPartition(partition));
+  private void filterFiles(SortedFiles files, Span span, List<Span> matches) {
+    int index = span.from();
+    for (DataFile file : Iterables.concat(files.createInput(List.of(span), false).slices())) {
+      executor.checkCancellation();
+      if (predicate.mayMatch(file)) {
+        appendSpan(matches, index, index + 1);
+      }
+      index++;
+    }
+  }
+
+  private void filterPartitions(SortedFiles files, Span span, List<Span> matches) {
+    DataFile last = files.getFile(span.to() - 1);
+    for (int from = span.from(); from < span.to(); ) {
+      executor.checkCancellation();
+      DataFile first = files.getFile(from);
+      Partition partition = first.getPartition();
+      int to =
+          last.isInPartition(partition)
+              ? span.to()
+              : Search.findNext(
+                  from + 1, span.to(), i -> !files.getFile(i).isInPartition(partition));
+      if (predicate.mayMatch(first)) {
+        appendSpan(matches, from, to);
+      }
+      from = to;
+    }
   }
 
   /** Evaluates the predicate for each of the ascending {@code candidates} in {@code spans}. */

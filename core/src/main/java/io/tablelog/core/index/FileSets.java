@@ -16,7 +16,6 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,13 +29,18 @@ import java.util.function.Predicate;
  */
 public final class FileSets {
 
-  private static final int LOAD_CONCURRENCY = 32;
+  /** The number of a set's parts that are written, or read, at a time. */
+  static final int CONCURRENCY = 32;
+
+  private record VerifiedPart(FilePart files, FileSet totals) {}
 
   private FileSets() {}
 
   /** Returns an inline set of any size. */
   public static FileSet createInline(FileList files) {
-    return computeTotals(List.of(files)).setInlineFiles(files.toBytes()).build();
+    return FileSetTotals.sumFiles(List.of(files)).toBuilder()
+        .setInlineFiles(files.toBytes())
+        .build();
   }
 
   /** Returns an inline set if {@code files} take at most 128 KiB, and otherwise stages them. */
@@ -53,7 +57,7 @@ public final class FileSets {
     FileList inlineFiles = FileList.wrapTrusted(set.getInlineFiles().toByteArray());
     return Futures.mapConcurrently(
             set.getPartsList().stream().filter(partFilter).toList(),
-            LOAD_CONCURRENCY,
+            CONCURRENCY,
             part ->
                 PartCodec.loadPart(part, store, LoadPriority.INTERACTIVE)
                     .thenApply(files -> files.added().getBlocks()))
@@ -70,7 +74,7 @@ public final class FileSets {
           store, set.getInlineFiles().size() > 256 << 10, () -> checkSet(set, List.of()));
     }
     return Futures.mapConcurrently(
-            set.getPartsList(), LOAD_CONCURRENCY, part -> loadVerifiedPart(part, store))
+            set.getPartsList(), CONCURRENCY, part -> loadVerifiedPart(part, store))
         .thenCompose(parts -> Work.computeUrgently(store, true, () -> checkSet(set, parts)));
   }
 
@@ -80,7 +84,7 @@ public final class FileSets {
    */
   public static CompletableFuture<LoadedSet> loadAmended(FileSet set, PartStore store) {
     return Futures.mapConcurrently(
-            set.getPartsList(), LOAD_CONCURRENCY, part -> loadStoredPart(part, store))
+            set.getPartsList(), CONCURRENCY, part -> loadStoredPart(part, store))
         .thenApply(parts -> applyEdits(set, parts));
   }
 
@@ -100,19 +104,10 @@ public final class FileSets {
   public static void checkDifference(
       FileSet base, FileSet set, List<FileList> before, List<FileList> after) {
     FileSet.Builder totals = base.toBuilder();
-    addTotals(totals, before, -1);
-    addTotals(totals, after, 1);
-    checkArgument(
-        totals.getFileCount() == set.getFileCount()
-            && totals.getRowCount() == set.getRowCount()
-            && totals.getByteCount() == set.getByteCount()
-            && totals.getDeletedRowCount() == set.getDeletedRowCount()
-            && totals.getDigest() == set.getDigest()
-            && totals.getLineageDigest() == set.getLineageDigest(),
-        "The counts or the digest of a file set with fileCount=%s differ from its %s files",
-        set.getFileCount(),
-        totals.getFileCount());
-    checkDistinctPaths(after, after.stream().mapToInt(FileList::size).sum());
+    FileSetTotals.addFiles(totals, before, -1);
+    FileSetTotals.addFiles(totals, after, 1);
+    FileSetTotals.checkTotals(set, totals);
+    checkDistinctPaths(after);
   }
 
   /** Returns whether {@code set} was changed after staging, which needs format version 2. */
@@ -134,7 +129,7 @@ public final class FileSets {
         .overlapsRange(PartitionRanges.coverPartitions(first, last));
   }
 
-  private static CompletableFuture<FilePart> loadVerifiedPart(
+  private static CompletableFuture<VerifiedPart> loadVerifiedPart(
       PartReference reference, PartStore store) {
     return Futures.callOperation(() -> loadStoredPart(reference, store))
         .thenCompose(part -> Work.computeUrgently(store, true, () -> checkPart(reference, part)));
@@ -155,34 +150,47 @@ public final class FileSets {
     return PartCodec.loadPart(PartEdits.clearEdit(reference), store, LoadPriority.INTERACTIVE);
   }
 
-  private static FilePart checkPart(PartReference reference, FilePart part) {
+  private static VerifiedPart checkPart(PartReference reference, FilePart part) {
     checkArgument(
         part.removed().getFileCount() == 0, "Staged part %s has removals", reference.getKey());
     part.added().getBlocks().forEach(FileList::checkEncoding);
+    checkOrder(Iterables.concat(part.added().getBlocks()));
+    FileSet totals = FileSetTotals.sumFiles(part.added().getBlocks());
     checkArgument(
-        PartCodec.summarizePart(part, 0).equals(reference.getFiles()),
+        PartCodec.summarizePart(part, totals.getDigest(), 0).equals(reference.getFiles()),
         "The summary of staged part %s differs from its files",
         reference.getKey());
-    return part;
+    return new VerifiedPart(part, totals);
   }
 
-  private static void checkOrder(Iterable<FileList> lists) {
+  private static void checkOrder(Iterable<DataFile> files) {
     DataFile previous = null;
-    for (FileList list : lists) {
-      for (DataFile file : list) {
-        checkArgument(
-            previous == null || previous.compareTo(file) < 0,
-            "Staged file is repeated or out of order: %s",
-            file);
-        previous = file;
-      }
+    for (DataFile file : files) {
+      checkArgument(
+          previous == null || previous.compareTo(file) < 0,
+          "Staged file is repeated or out of order: %s",
+          file);
+      previous = file;
     }
   }
 
-  private static LoadedSet checkSet(FileSet set, List<FilePart> parts) {
-    checkOrder(Iterables.concat(Lists.transform(parts, part -> part.added().getBlocks())));
-    LoadedSet loaded = applyEdits(set, parts);
-    checkDifference(FileSet.getDefaultInstance(), set, List.of(), loaded.listFiles());
+  /** Checks only what depends on several parts, because this step has one thread. */
+  private static LoadedSet checkSet(FileSet set, List<VerifiedPart> parts) {
+    for (int index = 1; index < parts.size(); index++) {
+      SortedFiles previous = parts.get(index - 1).files().added();
+      checkOrder(
+          List.of(
+              previous.getFile(previous.getFileCount() - 1),
+              parts.get(index).files().added().getFile(0)));
+    }
+    LoadedSet loaded = applyEdits(set, Lists.transform(parts, VerifiedPart::files));
+    FileSet.Builder totals = FileSetTotals.sumFiles(List.of(loaded.inlineFiles())).toBuilder();
+    parts.forEach(part -> FileSetTotals.addTotals(totals, part.totals(), 1));
+    if (!loaded.skippedFiles().isEmpty()) {
+      FileSetTotals.addFiles(totals, List.of(FileList.of(loaded.skippedFiles())), -1);
+    }
+    FileSetTotals.checkTotals(set, totals);
+    checkDistinctPaths(loaded.listFiles());
     return loaded;
   }
 
@@ -198,16 +206,9 @@ public final class FileSets {
     return new LoadedSet(FileList.fromBytes(set.getInlineFiles()), editedParts, skippedFiles);
   }
 
-  private static void checkDistinctPaths(List<FileList> lists, int fileCount) {
-    long[] hashes = new long[fileCount];
-    int count = 0;
-    for (FileList list : lists) {
-      for (DataFile file : list) {
-        hashes[count++] = file.computePathHash();
-      }
-    }
-    Arrays.sort(hashes);
-    for (int index = 1; index < fileCount; index++) {
+  private static void checkDistinctPaths(List<FileList> lists) {
+    long[] hashes = FileList.sortPathHashes(lists);
+    for (int index = 1; index < hashes.length; index++) {
       if (hashes[index] == hashes[index - 1]) {
         // Paths are decoded only when two hashes are equal.
         Set<String> paths = new HashSet<>();
@@ -217,30 +218,6 @@ public final class FileSets {
             .forEach(path -> checkArgument(paths.add(path), "path=%s is listed twice", path));
         return;
       }
-    }
-  }
-
-  static FileSet.Builder computeTotals(List<FileList> lists) {
-    FileSet.Builder totals = FileSet.newBuilder();
-    addTotals(totals, lists, 1);
-    return totals;
-  }
-
-  /** Adds the files of {@code lists} to {@code totals}, or subtracts them if {@code sign} is -1. */
-  static void addTotals(FileSet.Builder totals, List<FileList> lists, int sign) {
-    for (DataFile file : Iterables.concat(lists)) {
-      long deletedRowCount = file.getDeletedRowCount();
-      totals
-          .setFileCount(totals.getFileCount() + sign)
-          .setRowCount(totals.getRowCount() + sign * (file.getPhysicalRowCount() - deletedRowCount))
-          .setDeletedRowCount(totals.getDeletedRowCount() + sign * deletedRowCount)
-          .setByteCount(totals.getByteCount() + sign * file.getByteCount())
-          .setDigest(totals.getDigest() + sign * file.computeHash())
-          .setLineageDigest(totals.getLineageDigest() + sign * file.computeLineageHash());
-      long physicalRowCount = totals.getRowCount() + totals.getDeletedRowCount();
-      checkArgument(
-          physicalRowCount >= 0 && totals.getByteCount() >= 0,
-          "The totals of a file set exceed 63 bits");
     }
   }
 }

@@ -15,6 +15,13 @@ public record LoadedSet(
     FileList inlineFiles, List<List<FileList>> parts, List<DataFile> skippedFiles) {
   public static final LoadedSet EMPTY = new LoadedSet(FileList.EMPTY, List.of(), List.of());
 
+  /** Returns the files of each staged part, and last the inline files, even if there are none. */
+  public List<List<FileList>> listGroups() {
+    List<List<FileList>> groups = new ArrayList<>(parts);
+    groups.add(List.of(inlineFiles));
+    return groups;
+  }
+
   /** Returns the staged and then the inline files, in non-empty lists. */
   public List<FileList> listFiles() {
     List<FileList> lists = new ArrayList<>();

@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Converts file parts to and from stored objects. */
 final class PartCodec {
@@ -64,27 +63,21 @@ final class PartCodec {
   /** Encodes {@code parts} on the background executor, then stores and caches them. */
   static CompletableFuture<List<PartReference>> writeParts(
       List<FilePart> parts, int tier, PartLayout layout, PartWriter writer) {
-    return writeParts(
-        parts, tier, layout, writer, writer.getStore().getScheduler().getBackgroundExecutor());
-  }
 
-  /** Like the other form, but encodes on {@code executor}. */
-  static CompletableFuture<List<PartReference>> writeParts(
-      List<FilePart> parts, int tier, PartLayout layout, PartWriter writer, Executor executor) {
     return Futures.mapConcurrently(
         parts,
         WRITE_CONCURRENCY,
         part ->
-            Work.runOnExecutor(
-                executor,
+            Work.runInBackground(
+                writer.getStore(),
                 () ->
                     layout == PartLayout.COLUMNS
                         ? ColumnarPartCodec.writePart(part, tier, writer)
-                        : writePart(part, tier, writer)));
+                        : writePart(part, part.computeDigest(), tier, writer)));
   }
 
-  /** Describes a non-empty part. */
-  static FilePartSummary summarizePart(FilePart part, int tier) {
+  /** Describes a non-empty part, whose {@code digest} the caller has computed. */
+  static FilePartSummary summarizePart(FilePart part, long digest, int tier) {
     FileSummary statistics = new FileSummary();
     List<DataFile> extremes = new ArrayList<>();
     for (SortedFiles files : List.of(part.added(), part.removed())) {
@@ -100,14 +93,15 @@ final class PartCodec {
         .setStatistics(ByteString.copyFrom(statistics.buildSummary().toBytes()))
         .setAddedByteCount(part.added().getEncodedByteCount())
         .setRemovedByteCount(part.removed().getEncodedByteCount())
-        .setDigest(part.added().computeDigest() - part.removed().computeDigest())
+        .setDigest(digest)
         .setTier(tier)
         .build();
   }
 
-  private static CompletableFuture<PartReference> writePart(
-      FilePart part, int tier, PartWriter writer) {
-    FilePartSummary summary = summarizePart(part, tier);
+  /** Stores and caches {@code part} in {@link PartLayout#ROWS}. */
+  static CompletableFuture<PartReference> writePart(
+      FilePart part, long digest, int tier, PartWriter writer) {
+    FilePartSummary summary = summarizePart(part, digest, tier);
     return writer
         .writePart(encodeBody(part))
         .thenApply(

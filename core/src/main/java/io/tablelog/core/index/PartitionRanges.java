@@ -1,6 +1,8 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Operator;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Value;
 import java.util.ArrayList;
@@ -37,6 +39,36 @@ final class PartitionRanges {
     }
     prefixes.forEach(prefix -> ranges.add(coverPartitions(prefix, prefix)));
     return coalesceRanges(ranges);
+  }
+
+  /**
+   * Returns true only if every file in the result of {@link #computeRanges} may match. That holds
+   * for the usual dashboard: values, or a closed interval, of the first partition field.
+   */
+  static boolean areExact(BoundPredicate predicate, List<Integer> partitionFieldIds) {
+    if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
+      return true;
+    }
+    int fieldId = partitionFieldIds.isEmpty() ? -1 : partitionFieldIds.get(0);
+    if (predicate instanceof BoundPredicate.In in) {
+      return in.fieldId() == fieldId && !in.negated() && !in.floatingPoint();
+    }
+    // Without a lower limit, the range would include the NULL partition.
+    return predicate instanceof BoundPredicate.And and
+        && Iterables.any(
+            and.children(), child -> isLimit(child, fieldId, Operator.GREATER_THAN_OR_EQUAL))
+        && Iterables.all(
+            and.children(),
+            child ->
+                isLimit(child, fieldId, Operator.GREATER_THAN_OR_EQUAL)
+                    || isLimit(child, fieldId, Operator.LESS_THAN_OR_EQUAL));
+  }
+
+  private static boolean isLimit(BoundPredicate predicate, int fieldId, Operator operator) {
+    return predicate instanceof BoundPredicate.Comparison comparison
+        && comparison.fieldId() == fieldId
+        && comparison.operator() == operator
+        && !comparison.floatingPoint();
   }
 
   /** Returns the range from {@code first} through all partitions that start with {@code last}. */

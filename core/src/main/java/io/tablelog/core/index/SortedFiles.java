@@ -1,12 +1,17 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.FileSequence;
+import io.tablelog.core.file.PackedFiles;
 import io.tablelog.core.file.StatisticsColumn;
 import io.tablelog.core.file.StatisticsColumns;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, sorted multiset of files. It is split into small blocks, because the G1 collector
@@ -15,14 +20,14 @@ import java.util.List;
 final class SortedFiles {
   static final SortedFiles EMPTY = new SortedFiles(List.of());
 
-  private final List<FileList> blocks;
+  private final List<FileSequence> blocks;
   private final int[] startIndexes;
   private final int byteCount;
   private final KeySamples keySamples;
   private final StatisticsColumns statistics;
 
   /** Wraps non-empty {@code blocks}, whose concatenation is sorted. */
-  SortedFiles(List<FileList> blocks) {
+  SortedFiles(List<? extends FileSequence> blocks) {
     this.blocks = List.copyOf(blocks);
     startIndexes = new int[blocks.size() + 1];
     int total = 0;
@@ -48,8 +53,24 @@ final class SortedFiles {
     return new SortedFiles(this, columns);
   }
 
+  /** Returns a view that unpacks a packed block on each access. */
   List<FileList> getBlocks() {
-    return blocks;
+    return Lists.transform(blocks, block -> block.subList(0, block.size()));
+  }
+
+  /** Returns the same files in less memory. */
+  SortedFiles packFiles() {
+    return new SortedFiles(getBlocks().stream().map(PackedFiles::new).toList());
+  }
+
+  /** Returns each file's statistics of {@code fieldId}, or null for a file that has none. */
+  List<@Nullable ColumnStatistics> listStatistics(int fieldId) {
+    if (!statistics.columns().isEmpty()) {
+      return statistics.listStatistics(fieldId, getFileCount());
+    }
+    List<@Nullable ColumnStatistics> found = new ArrayList<>(getFileCount());
+    Iterables.concat(getBlocks()).forEach(file -> found.add(file.findStatistics(fieldId)));
+    return found;
   }
 
   int getFileCount() {
@@ -61,13 +82,13 @@ final class SortedFiles {
   }
 
   long getMemoryByteCount() {
-    return blocks.stream().mapToLong(FileList::getMemoryByteCount).sum()
+    return blocks.stream().mapToLong(FileSequence::getMemoryByteCount).sum()
         + keySamples.getMemoryByteCount()
         + statistics.columns().stream().mapToLong(StatisticsColumn::getMemoryByteCount).sum();
   }
 
   long computeDigest() {
-    return blocks.stream().mapToLong(FileList::getDigest).sum();
+    return getBlocks().stream().mapToLong(FileList::getDigest).sum();
   }
 
   DataFile getFile(int index) {
@@ -106,7 +127,7 @@ final class SortedFiles {
 
   /** Returns these files followed by {@code later}, none of which is lower. */
   SortedFiles concatFiles(SortedFiles later) {
-    List<FileList> all = new ArrayList<>(blocks);
+    List<FileSequence> all = new ArrayList<>(blocks);
     all.addAll(later.blocks);
     return new SortedFiles(all);
   }

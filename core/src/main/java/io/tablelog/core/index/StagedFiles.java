@@ -2,12 +2,13 @@ package io.tablelog.core.index;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.FileSet;
-import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /** A file set that its writer can change without writing the staged parts again. Immutable. */
 public final class StagedFiles {
   private static final int INLINE_SETS_PER_PART = 16;
+  private static final int MIN_PART_COUNT = 4;
 
   private final FileSet set;
 
@@ -39,20 +41,59 @@ public final class StagedFiles {
         store,
         files.size() > Work.MAX_INLINE_FILE_COUNT,
         () -> {
-          FileMerger.Input sorted = PartBuilder.sortFiles(files, false);
-          if (sorted.getEncodedByteCount() <= getMaxInlineByteCount(store)) {
+          long byteCount = files.stream().mapToLong(DataFile::getListedByteCount).sum();
+          if (byteCount <= getMaxInlineByteCount(store)) {
             return completedFuture(
                 new StagedFiles(FileSets.createInline(FileList.of(files)), List.of()));
           }
-          List<FilePart> parts =
-              PartBuilder.mergeInputs(List.of(sorted), store.getCache().getPartByteCount());
-          CompletableFuture<List<PartReference>> written =
-              PartCodec.writeParts(
-                  parts, 0, PartLayout.ROWS, writer, store.getScheduler().getUrgentExecutor());
-          FileSet.Builder totals = FileSets.computeTotals(sorted.slices());
-          return written.thenApply(
-              references -> new StagedFiles(totals.addAllParts(references).build(), parts));
+          List<DataFile> sorted = new ArrayList<>(files);
+          sorted.sort(DataFile::compareEncodings);
+          return Futures.mapConcurrently(
+                  splitBySize(sorted, choosePartByteCount(byteCount, store)),
+                  FileSets.CONCURRENCY,
+                  partFiles -> Work.runUrgentTask(store, true, () -> stagePart(partFiles, writer)))
+              .thenApply(StagedFiles::concatParts);
         });
+  }
+
+  /** A part is encoded, sent and checked by one thread, so a short list gets smaller parts. */
+  private static long choosePartByteCount(long byteCount, PartStore store) {
+    int maxByteCount = store.getCache().getPartByteCount();
+    return Longs.constrainToRange(byteCount / MIN_PART_COUNT, maxByteCount / 2, maxByteCount);
+  }
+
+  private static CompletableFuture<StagedFiles> stagePart(List<DataFile> files, PartWriter writer) {
+    List<FileList> blocks =
+        splitBySize(files, getMaxInlineByteCount(writer.getStore())).stream()
+            .map(FileList::of)
+            .toList();
+    FilePart part = new FilePart(new SortedFiles(blocks), SortedFiles.EMPTY);
+    FileSet.Builder totals = FileSetTotals.sumFiles(blocks).toBuilder();
+    return PartCodec.writePart(part, totals.getDigest(), 0, writer)
+        .thenApply(reference -> new StagedFiles(totals.addParts(reference).build(), List.of(part)));
+  }
+
+  private static StagedFiles concatParts(List<StagedFiles> staged) {
+    FileSet.Builder set = FileSet.newBuilder();
+    List<FilePart> parts = new ArrayList<>();
+    for (StagedFiles part : staged) {
+      FileSetTotals.addTotals(set, part.set, 1);
+      set.addAllParts(part.set.getPartsList());
+      parts.addAll(part.parts);
+    }
+    return new StagedFiles(set.build(), parts);
+  }
+
+  /** Ends each group with the file that takes it to {@code groupByteCount}. */
+  private static List<List<DataFile>> splitBySize(List<DataFile> files, long groupByteCount) {
+    List<List<DataFile>> groups = new ArrayList<>();
+    for (int start = 0, end = 0; start < files.size(); start = end) {
+      for (long byteCount = 0; byteCount < groupByteCount && end < files.size(); end++) {
+        byteCount += files.get(end).getListedByteCount();
+      }
+      groups.add(files.subList(start, end));
+    }
+    return groups;
   }
 
   public FileSet getSet() {
@@ -65,8 +106,8 @@ public final class StagedFiles {
       return set;
     }
     FileSet.Builder amended = set.toBuilder();
-    FileSets.addTotals(amended, List.of(FileList.of(withdrawn)), -1);
-    FileSets.addTotals(amended, List.of(FileList.of(added)), 1);
+    FileSetTotals.addFiles(amended, List.of(FileList.of(withdrawn)), -1);
+    FileSetTotals.addFiles(amended, List.of(FileList.of(added)), 1);
     if (!parts.isEmpty()) {
       withdrawn.forEach(file -> skipFile(amended, file));
     }

@@ -64,7 +64,9 @@ public final class StagedRedaction {
         new FilePart(new SortedFiles(List.of(FileList.of(redacted))), SortedFiles.EMPTY);
     byte[] bytes = PartCodec.encodeBody(part);
     PartReference copy =
-        describeCopy(original, bytes).setFiles(PartCodec.summarizePart(part, 0)).build();
+        describeCopy(original, bytes)
+            .setFiles(PartCodec.summarizePart(part, part.computeDigest(), 0))
+            .build();
     return store.getObjectStore().putObject(copy.getKey(), bytes).thenApply(unused -> copy);
   }
 

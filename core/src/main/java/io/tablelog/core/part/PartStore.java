@@ -137,7 +137,7 @@ public final class PartStore {
                         computeInBackground(
                             () -> decodePart(part, verifySection(part, section, bytes), decoder),
                             urgency));
-    long byteCount = Math.max(part.getByteCount(), 0);
+    long byteCount = Math.max(section.getByteCount(), 0);
     LoadLimiter limiter = cache.getLimiter();
     CompletableFuture<T> value =
         deriveValue(

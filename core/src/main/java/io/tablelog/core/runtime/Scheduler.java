@@ -37,12 +37,12 @@ public interface Scheduler extends Executor {
   /** Returns the executor for long computations, which must not delay commits. */
   Executor getBackgroundExecutor();
 
-  /** Returns a background executor whose tasks may pass waiting ones, for a request's own work. */
+  /** Returns the executor for the long computations that a commit or a narrow plan waits for. */
   default Executor getUrgentExecutor() {
     return getBackgroundExecutor();
   }
 
-  /** Returns a background executor for scans, whose priority is between the other two. */
+  /** Returns the executor for the long computations of scans. */
   default Executor getScanExecutor() {
     return getBackgroundExecutor();
   }

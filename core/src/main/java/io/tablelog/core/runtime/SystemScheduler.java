@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -23,8 +24,16 @@ public final class SystemScheduler implements Scheduler {
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
   private final ThreadPoolExecutor foreground = createForegroundPool();
-  private final BackgroundPool background =
-      new BackgroundPool(countThreads(2), createThreadFactory("background"));
+
+  // A running task cannot yield, and a checkpoint's may take a second, so each kind has its
+  // threads.
+  private final Executor urgent =
+      Executors.newFixedThreadPool(countThreads(1), createThreadFactory("urgent"));
+  private final Executor scans =
+      Executors.newFixedThreadPool(countThreads(2), createThreadFactory("scan"));
+  private final Executor background =
+      Executors.newFixedThreadPool(countThreads(2), createThreadFactory("background"));
+
   private final Executor readCallbacks =
       new CallbackPool(countThreads(1), createThreadFactory("read-callback"), timer);
   private final Executor commitCallbacks =
@@ -82,12 +91,12 @@ public final class SystemScheduler implements Scheduler {
 
   @Override
   public Executor getUrgentExecutor() {
-    return background::executeUrgently;
+    return urgent;
   }
 
   @Override
   public Executor getScanExecutor() {
-    return background::executeScan;
+    return scans;
   }
 
   @Override

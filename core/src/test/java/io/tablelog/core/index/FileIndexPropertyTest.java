@@ -2,6 +2,7 @@ package io.tablelog.core.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
@@ -176,7 +177,9 @@ class FileIndexPropertyTest {
       assertThat(delta.isPresent()).isEqualTo(scan.version() >= dropVersion);
     }
     ScanResult actual = delta.map(scan.files()::applyDelta).orElse(expected);
-    assertThat(actual).usingElementComparator(DataFile::compareEncodings).isEqualTo(expected);
+    assertThat(actual).isEqualTo(expected);
+    assertThat(Lists.transform(actual, DataFile::getStatistics))
+        .isEqualTo(Lists.transform(expected, DataFile::getStatistics));
     return actual;
   }
 

@@ -59,6 +59,19 @@ final class RandomFiles {
       case 1, 2, 3 ->
           new BoundPredicate.Comparison(
               fieldId, Operator.values()[random.nextInt(4)], drawLiteral(fieldId), isFloatingPoint);
+      case 4 ->
+          BoundPredicate.and(
+              List.of(
+                  new BoundPredicate.Comparison(
+                      fieldId,
+                      Operator.GREATER_THAN_OR_EQUAL,
+                      drawLiteral(fieldId),
+                      isFloatingPoint),
+                  new BoundPredicate.Comparison(
+                      fieldId,
+                      Operator.LESS_THAN_OR_EQUAL,
+                      drawLiteral(fieldId),
+                      isFloatingPoint)));
       default ->
           new BoundPredicate.In(
               fieldId,

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.MapMaker;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.state.TableState;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,11 @@ import org.slf4j.LoggerFactory;
 /** Loads the whole file index of a table once it is planned, if the cache has room for it. */
 public final class IndexPreloader {
   private static final Logger LOG = LoggerFactory.getLogger(IndexPreloader.class);
-  private static final int ESTIMATED_BYTES_PER_FILE = 150;
+
+  /** Estimates of the cache that a file takes. In format version 1, it has all its statistics. */
+  private static final int BYTES_PER_FILE = 50;
+
+  private static final int VERSION_1_BYTES_PER_FILE = 150;
   private static final double MAX_CACHE_FILL = 0.8;
 
   private final EnginePool pool;
@@ -55,11 +61,13 @@ public final class IndexPreloader {
   }
 
   private CompletableFuture<Void> loadIfRoom(TableEngine engine) {
-    long fileCount = engine.findState().map(state -> state.getHeader().getFileCount()).orElse(0L);
+    TableHeader header =
+        engine.findState().map(TableState::getHeader).orElse(TableHeader.getDefaultInstance());
+    long fileCount = header.getFileCount();
+    int bytesPerFile = header.hasFormat() ? BYTES_PER_FILE : VERSION_1_BYTES_PER_FILE;
     PartCache cache = pool.getPartCache();
     boolean fits =
-        cache.getByteCount() + fileCount * ESTIMATED_BYTES_PER_FILE
-            <= cache.getMaxByteCount() * MAX_CACHE_FILL;
+        cache.getByteCount() + fileCount * bytesPerFile <= cache.getMaxByteCount() * MAX_CACHE_FILL;
     return fileCount > 0 && fits ? engine.loadIndex() : completedFuture(null);
   }
 }
