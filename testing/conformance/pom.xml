@@ -90,5 +90,10 @@
       <version>${iceberg.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tablelog.testing</groupId>
+      <artifactId>tablelog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

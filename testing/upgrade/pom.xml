@@ -26,5 +26,10 @@
       <artifactId>tablelog-cli</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tablelog.testing</groupId>
+      <artifactId>tablelog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

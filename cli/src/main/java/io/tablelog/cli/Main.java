@@ -16,6 +16,7 @@ import io.tablelog.cli.rows.DeleteCommand;
 import io.tablelog.cli.rows.ImportCommand;
 import io.tablelog.cli.rows.MergeCommand;
 import io.tablelog.cli.rows.OverwriteCommand;
+import io.tablelog.cli.rows.PurgeCommand;
 import io.tablelog.cli.rows.QueryCommand;
 import io.tablelog.cli.rows.UpdateCommand;
 import io.tablelog.cli.server.ServerCommand;
@@ -106,6 +107,7 @@ public final class Main implements Invocation {
           CheckpointCommand.class,
           UpgradeCommand.class,
           CleanupCommand.class,
+          PurgeCommand.class,
           VerifyCommand.class,
           ServerCommand.class,
           StorageNodeCommand.class,

@@ -39,6 +39,7 @@ class UsageTest {
         "checkpoint",
         "compact",
         "cleanup",
+        "purge",
         "verify",
         "server",
         "storage-node",

@@ -26,6 +26,7 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +157,25 @@ public final class AsyncCatalog {
                       }
                       return Cleaner.runPass(engine, service, name, scheduler, options);
                     }));
+  }
+
+  CompletableFuture<Boolean> upgradeDroppedTable(String name) {
+    TableService service = createService(scheduler);
+    return Failures.callTranslated(
+        () ->
+            readHead(service, name)
+                .thenCompose(
+                    head -> {
+                      if (head.getLogSequence() == 0) {
+                        throw createNotFoundException(name);
+                      }
+                      checkArgument(!head.getExists(), "Table %s has not been dropped", name);
+                      return FormatUpgrade.raiseFormatVersion(service, name, head);
+                    }));
+  }
+
+  Instant getWallTime() {
+    return scheduler.getWallTime();
   }
 
   /** Releases all leases except durable ones. The future never fails. */

@@ -9,6 +9,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -141,12 +142,28 @@ public final class Catalog implements AutoCloseable {
   /**
    * Returns what erasure has yet to remove from a table, which may have been dropped.
    *
+   * @param options selects the retention
    * @param uploadCutoff an open lease is reported if it has uncommitted files from before this time
    */
-  public ErasureBacklog getErasureBacklog(String name, Instant uploadCutoff) {
+  public ErasureBacklog getErasureBacklog(
+      String name, CleanupOptions options, Instant uploadCutoff) {
     return Blocking.awaitResult(
         Failures.callTranslated(
-            () -> ErasureBacklog.readBacklog(getEngine(name), Optional.of(uploadCutoff))));
+            () -> ErasureBacklog.readBacklog(getEngine(name), options, Optional.of(uploadCutoff))));
+  }
+
+  /**
+   * Upgrades the log of a dropped table to format version 2, which erasure needs.
+   *
+   * @return false if it had that version
+   */
+  public boolean upgradeDroppedTable(String name) {
+    return Blocking.awaitResult(catalog.upgradeDroppedTable(name));
+  }
+
+  /** Returns the wall clock of this catalog's scheduler. */
+  public InstantSource getClock() {
+    return catalog::getWallTime;
   }
 
   /** Returns the store whose keys are relative to the warehouse. */

@@ -9,10 +9,11 @@ import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,9 @@ final class FormatUpgrade {
 
   /** Yields false if there was nothing to do. */
   CompletableFuture<Boolean> upgradeTable() {
-    return raiseFormatVersion()
+    return session
+        .sendRead(ReadRequest.newBuilder())
+        .thenCompose(head -> raiseFormatVersion(session.getService(), session.getName(), head))
         .thenCompose(
             raised ->
                 Futures.repeatStep(this::numberNextPage)
@@ -94,30 +97,24 @@ final class FormatUpgrade {
             });
   }
 
-  private CompletableFuture<Boolean> raiseFormatVersion() {
-    return session
-        .sendRead(ReadRequest.newBuilder())
-        .thenCompose(
-            head -> {
-              if (!head.hasFormat()) {
-                throw new TablelogException(
-                    "A server of table %s implements only format version 1; upgrade all servers first"
-                        .formatted(session.getName()),
-                    null);
-              }
-              return head.getFormat().getVersion() >= TableFormats.CURRENT.getVersion()
-                  ? completedFuture(false)
-                  : commitUpgrade().thenApply(unused -> true);
-            });
-  }
-
-  /** The only refusal is for a table that another request, or a copy of this one, has upgraded. */
-  private CompletableFuture<CommitResponse> commitUpgrade() {
+  /** Yields false if {@code head} already has the current format. */
+  static CompletableFuture<Boolean> raiseFormatVersion(
+      TableService service, String name, ReadResponse head) {
+    if (!head.hasFormat()) {
+      throw new TablelogException(
+          "A server of table %s implements only format version 1; upgrade all servers first"
+              .formatted(name),
+          null);
+    }
+    if (head.getFormat().getVersion() >= TableFormats.CURRENT.getVersion()) {
+      return completedFuture(false);
+    }
     CommitRequest request =
         CommitRequest.newBuilder()
-            .setTable(session.getName())
+            .setTable(name)
             .setRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT))
             .build();
-    return Failures.callTranslated(() -> session.getService().submitCommit(request));
+    // The only refusal is for a table that another request, or a copy of this one, has upgraded.
+    return Failures.callTranslated(() -> service.submitCommit(request)).thenApply(unused -> true);
   }
 }

@@ -7,6 +7,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -93,6 +95,25 @@ public final class MaintenanceWorker implements AutoCloseable {
       settings.tableName().ifPresent(catalog::loadTable);
     }
     return statuses;
+  }
+
+  /**
+   * Erases deleted rows now: rewrites the files that have any and may match {@code filter}, and
+   * erases all that the retention allows. It waits for a retention of up to a minute. The table may
+   * have been dropped, or have turned maintenance off.
+   *
+   * @param options selects the retention, as for {@link Catalog#cleanupTable}
+   */
+  public PurgeResult purgeTable(String name, Predicate filter, CleanupOptions options)
+      throws InterruptedException {
+    CompactionOptions rewrite =
+        CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS).withFilter(filter);
+    return new PurgeJob(
+            catalog,
+            name,
+            options,
+            table -> new Compactor(table, fileStores, rewrite, copier, ProgressListener.NONE))
+        .runPurge();
   }
 
   /** Maintains the tables in the background until {@link #close}. Failed work is repeated. */

@@ -8,6 +8,11 @@ import com.github.luben.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Makes the content of a stored object searchable, without relying on its format. */
 public final class ObjectText {
@@ -31,6 +36,21 @@ public final class ObjectText {
       text.append(decodeFrame(bytes, offset));
     }
     return text.toString();
+  }
+
+  /**
+   * Returns the files under an unchanging {@code directory} whose decoded text has {@code value}.
+   */
+  public static List<Path> findFiles(Path directory, String value) throws IOException {
+    List<Path> matches = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (decodeObject(Files.readAllBytes(file)).contains(value)) {
+          matches.add(file);
+        }
+      }
+    }
+    return matches;
   }
 
   private static String decodeFrame(byte[] bytes, int offset) {

@@ -214,7 +214,8 @@ class ErasureTest extends ScenarioTest {
 
   private ErasureBacklog readBacklog() {
     return loop.awaitResult(
-        ErasureBacklog.readBacklog(startClient().getEngine(), Optional.empty()));
+        ErasureBacklog.readBacklog(
+            startClient().getEngine(), CleanupOptions.DEFAULT, Optional.empty()));
   }
 
   private List<String> listKeysWithSecret() {

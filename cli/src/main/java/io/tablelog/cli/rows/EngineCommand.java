@@ -7,7 +7,9 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.FileTotals;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
+import io.tablelog.maintenance.WorkerSettings;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,17 @@ abstract class EngineCommand extends CatalogCommand {
     try (DataEngine engine = builder.build()) {
       runWithEngine(catalog, engine);
     }
+  }
+
+  final WorkerSettings createWorkerSettings() {
+    WorkerSettings defaults = WorkerSettings.DEFAULT;
+    return new WorkerSettings(
+        defaults.tableName(),
+        defaults.interval(),
+        Objects.requireNonNullElse(threadCount, defaults.threadCount()),
+        Objects.requireNonNullElse(temporaryDirectory, defaults.temporaryDirectory()),
+        defaults.runsCleanup(),
+        getOptions().getEnvironment());
   }
 
   /** Runs {@code work}, and prints its status periodically until it returns. */

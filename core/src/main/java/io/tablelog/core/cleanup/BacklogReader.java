@@ -10,6 +10,7 @@ import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import java.time.Instant;
 import java.util.List;
@@ -22,12 +23,11 @@ import java.util.stream.Stream;
 record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedule) {
   CompletableFuture<ErasureBacklog> readBacklog(Optional<Instant> uploadCutoff) {
     Instant cutoff = uploadCutoff.orElseGet(() -> getWallTime().minus(schedule.getPurgeAge()));
-    List<Lease> leases = List.copyOf(head.getLeases().values());
+    List<Lease> leases = head.getLeases().values().stream().sorted(LeaseIds.OPENING_ORDER).toList();
     CompletableFuture<List<ErasureDelay>> delays =
         Futures.mapConcurrently(leases, CleanupContext.CONCURRENCY, this::findPinDelay)
             .thenCombine(
-                Futures.mapConcurrently(
-                    leases, CleanupContext.CONCURRENCY, lease -> findUploadDelay(lease, cutoff)),
+                findUploadDelays(leases, cutoff),
                 (pins, uploads) ->
                     Stream.of(List.of(findFormatDelay()), pins, uploads)
                         .flatMap(List::stream)
@@ -82,11 +82,23 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
         .thenApply(isExpired -> isExpired ? Optional.of(delay) : Optional.empty());
   }
 
-  private CompletableFuture<Optional<ErasureDelay>> findUploadDelay(Lease lease, Instant cutoff) {
-    return readTimestamp(lease.getOpenedSequence())
+  private CompletableFuture<List<Optional<ErasureDelay>>> findUploadDelays(
+      List<Lease> leases, Instant cutoff) {
+    return StoreClock.countOldObjects(
+            leases.size(),
+            index ->
+                readTimestamp(leases.get((int) index).getOpenedSequence())
+                    .thenApply(opened -> !opened.isAfter(cutoff)))
         .thenCompose(
-            opened ->
-                opened.isAfter(cutoff) ? completedFuture(0L) : countUncommittedFiles(lease, cutoff))
+            count ->
+                Futures.mapConcurrently(
+                    leases.subList(0, count.intValue()),
+                    CleanupContext.CONCURRENCY,
+                    lease -> findUploadDelay(lease, cutoff)));
+  }
+
+  private CompletableFuture<Optional<ErasureDelay>> findUploadDelay(Lease lease, Instant cutoff) {
+    return countUncommittedFiles(lease, cutoff)
         .thenApply(
             fileCount ->
                 fileCount == 0

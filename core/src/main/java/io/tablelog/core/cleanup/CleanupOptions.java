@@ -72,16 +72,19 @@ public record CleanupOptions(
     return new CleanupOptions(retention, defaultRetention, dryRun, fullSweep, leaseGrace, value);
   }
 
-  /** Returns the retention of a pass, which may be longer than the table's but not shorter. */
-  Duration resolveRetention(TableDefinitionProto definition, Duration storedPeriod) {
+  /**
+   * Returns the schedule of a pass, whose retention may be longer than the table's but not shorter.
+   */
+  ErasureSchedule resolveSchedule(TableDefinitionProto definition, StoredRetention stored) {
     Optional<Duration> property = TableProperties.findRetention(definition);
-    Duration period = retention.or(() -> property).or(() -> defaultRetention).orElse(storedPeriod);
+    Duration period =
+        retention.or(() -> property).or(() -> defaultRetention).orElse(stored.period());
     Duration minimum = property.orElse(Duration.ZERO);
     checkArgument(
         period.compareTo(minimum) >= 0,
         "The retention of %s s is shorter than the table's retention property of %s s; alter the property to expire more versions, which is possible only before a drop",
         period.toSeconds(),
         minimum.toSeconds());
-    return period;
+    return ErasureSchedule.of(definition, period);
   }
 }

@@ -25,21 +25,21 @@ public record ErasureBacklog(
     Duration retention,
     List<ErasureDelay> delays) {
   /**
-   * Reads the backlog at the head.
+   * Reads the backlog at the head, under the retention that a pass with {@code options} would use.
    *
    * @param uploadCutoff uncommitted files count as a delay if they are older than this; when empty,
    *     once they have the age at which deleted rows must leave their files
    */
   public static CompletableFuture<ErasureBacklog> readBacklog(
-      TableEngine engine, Optional<Instant> uploadCutoff) {
+      TableEngine engine, CleanupOptions options, Optional<Instant> uploadCutoff) {
     return engine
         .confirmHead()
         .thenCompose(
             head ->
                 new DroppedIncarnations(engine)
                     .findLastDefinition(head.getHeader())
-                    .thenCompose(
-                        definition -> ErasureSchedule.loadSchedule(engine.getStore(), definition))
+                    .thenCombine(
+                        StoredRetention.readRetention(engine.getStore()), options::resolveSchedule)
                     .thenCompose(
                         schedule ->
                             new BacklogReader(engine, head, schedule).readBacklog(uploadCutoff)));

@@ -42,8 +42,7 @@ record RetentionPolicy(
                     engine.getLog(),
                     dropped,
                     new StoreClock(context, state.getSequence()),
-                    ErasureSchedule.of(
-                        definition, options.resolveRetention(definition, stored.period()))));
+                    options.resolveSchedule(definition, stored)));
   }
 
   /** Returns a decision that advances the retention of {@code state}, if one is due. */

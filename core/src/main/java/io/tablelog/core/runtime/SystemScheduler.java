@@ -1,9 +1,11 @@
 package io.tablelog.core.runtime;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -40,6 +42,8 @@ public final class SystemScheduler implements Scheduler {
       new CallbackPool(countThreads(2), createThreadFactory("commit-callback"), timer);
   private final ThreadLocal<SplittableRandom> random;
 
+  private volatile InstantSource clock = InstantSource.system();
+
   private SystemScheduler() {
     timer.setRemoveOnCancelPolicy(true);
     // Seeded from the operating system: processes that start together must not draw equal ids.
@@ -57,9 +61,15 @@ public final class SystemScheduler implements Scheduler {
     return System.nanoTime();
   }
 
+  /** Replaces the wall clock of the whole process, so that a test can simulate days. */
+  @VisibleForTesting
+  public void setClock(InstantSource clock) {
+    this.clock = clock;
+  }
+
   @Override
   public Instant getWallTime() {
-    return Instant.now();
+    return clock.instant();
   }
 
   @Override

@@ -129,6 +129,11 @@ final class PartitionTracker {
     if (snapshot.getVersion() > version) {
       for (Change change :
           table.readChanges(version, snapshot.getVersion(), Predicates.alwaysTrue())) {
+        if (change.isRedacted()) {
+          // It has expired since the snapshot was read, and may lack partition values.
+          inputs = null;
+          return;
+        }
         Set<Partition> changed =
             change.entry().kind() == HistoryEntry.Kind.COMPACTION
                 ? stalePartitions

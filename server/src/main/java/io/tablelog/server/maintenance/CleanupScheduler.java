@@ -63,6 +63,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final Duration interval;
   private final CleanupOptions options;
   private final ServerMetrics metrics;
+  private final ErasureMetrics erasureMetrics;
   private final Map<String, TrackedTable> tables = new HashMap<>();
   private final PeriodicTask task;
   private long listedHour;
@@ -87,6 +88,7 @@ public final class CleanupScheduler implements AutoCloseable {
             .map(CleanupOptions.DEFAULT::withDefaultRetention)
             .orElse(CleanupOptions.DEFAULT);
     this.metrics = metrics;
+    this.erasureMetrics = new ErasureMetrics(metrics);
     this.listedHour = getEpochHour();
     this.task =
         PeriodicTask.startTask(
@@ -153,6 +155,7 @@ public final class CleanupScheduler implements AutoCloseable {
         table.changedNanos = nowNanos;
       }
     } else if (members.contains(writer)) {
+      erasureMetrics.removeTable(name);
       tables.computeIfPresent(
           name, (unused, table) -> table.running || table.requested ? table : null);
     }
@@ -225,11 +228,17 @@ public final class CleanupScheduler implements AutoCloseable {
                 < ACTIVE_COMMITTER_PERIOD.toMillis();
 
     // A directory need not be a table, and an active committer cleans its table itself.
-    return state.getSequence() == 0 || hasOtherCommitter
-        ? completedFuture(0L)
-        : Cleaner.runPass(
-                engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
+    if (state.getSequence() == 0 || hasOtherCommitter) {
+      return completedFuture(0L);
+    }
+    CompletableFuture<Long> deletedCount =
+        Cleaner.runPass(engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
             .thenApply(CleanupResult::countDeletedObjects);
+    // The backlog matters most while passes fail.
+    return deletedCount
+        .exceptionally(failure -> 0L)
+        .thenCompose(unused -> erasureMetrics.updateBacklog(engine, options))
+        .thenCompose(unused -> deletedCount);
   }
 
   private synchronized void finishPass(String name, TrackedTable table, boolean succeeded) {

@@ -127,7 +127,7 @@ record CommandLine(Path warehouse) implements TableWriter, SqlReader {
   }
 
   @CanIgnoreReturnValue
-  private String runCommand(String... arguments) {
+  String runCommand(String... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
     int exitCode =

@@ -29,8 +29,7 @@ record FlinkConnector(Path warehouse) implements TableWriter {
                   ObjectArrays.newArray(describeType(type.element().type()).getTypeClass(), 0)),
           entries -> entries);
 
-  @Override
-  public void appendRows(Table table, List<List<Object>> rows) throws Exception {
+  static StreamExecutionEnvironment createEnvironment() {
     Configuration configuration = new Configuration();
     configuration.setString("rest.bind-port", "0");
     for (String key :
@@ -42,10 +41,13 @@ record FlinkConnector(Path warehouse) implements TableWriter {
             "taskmanager.host")) {
       configuration.setString(key, "127.0.0.1");
     }
+    return StreamExecutionEnvironment.createLocalEnvironment(1, configuration);
+  }
+
+  @Override
+  public void appendRows(Table table, List<List<Object>> rows) throws Exception {
     List<Field> columns = Engines.getColumns(table);
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(1, configuration);
-    environment
+    createEnvironment()
         .fromData(
             rows.stream().map(row -> (Row) REPRESENTATION.encodeRow(columns, row)).toList(),
             describeRow(columns))
@@ -57,7 +59,7 @@ record FlinkConnector(Path warehouse) implements TableWriter {
     environment.execute();
   }
 
-  private static TypeInformation<Row> describeRow(List<Field> fields) {
+  static TypeInformation<Row> describeRow(List<Field> fields) {
     return Types.ROW_NAMED(
         fields.stream().map(Field::name).toArray(String[]::new),
         fields.stream()

@@ -1,0 +1,99 @@
+package io.tablelog.cli.rows;
+
+import static io.tablelog.cli.framework.Quantities.formatCount;
+
+import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.client.Catalog;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.data.DataEngine;
+import io.tablelog.maintenance.MaintenanceWorker;
+import io.tablelog.maintenance.PurgeResult;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code purge} subcommand. */
+@Command(
+    name = "purge",
+    description =
+        "Erase deleted rows from all objects now, as far as the retention allows. Works on dropped tables too.",
+    footer = {"  tablelog purge tags", "  tablelog purge tags --where \"id = 7\" --retention 1s"})
+public final class PurgeCommand extends EngineCommand {
+  @Parameters(paramLabel = "TABLE", description = "The table's name.")
+  private String tableName;
+
+  @Option(
+      names = "--where",
+      paramLabel = "SQL",
+      description = "Rewrite only the files that may have had such rows.")
+  private @Nullable String condition;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description = "As for cleanup. The command waits for a retention of up to 1m.")
+  private Optional<Duration> retention = Optional.empty();
+
+  @Override
+  void runWithEngine(Catalog catalog, DataEngine engine) throws InterruptedException {
+    Predicate filter =
+        condition == null
+            ? Predicates.alwaysTrue()
+            : engine.parsePredicate(
+                catalog.loadTable(tableName).getSnapshot().getDefinition().getSchema(), condition);
+    CleanupOptions options =
+        retention.map(CleanupOptions.DEFAULT::withRetention).orElse(CleanupOptions.DEFAULT);
+    PurgeResult result;
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, createWorkerSettings())) {
+      result = worker.purgeTable(tableName, filter, options);
+    }
+    result.delays().forEach(delay -> getConsole().printMessage("warning: " + delay.message()));
+    printResult(result, describeResult(result));
+    if (isBlocked(result)) {
+      throw new CommandFailedException(
+          "The purge of table %s is incomplete; run it again once nothing delays it"
+              .formatted(tableName));
+    }
+  }
+
+  /** Returns whether anything but the retention keeps values in committed objects. */
+  private static boolean isBlocked(PurgeResult result) {
+    return !result.complete()
+        && (result.retainedUntil() == null
+            || result.busyPartitionCount() > 0
+            || result.delays().stream()
+                .anyMatch(delay -> delay.cause() != ErasureDelay.Cause.UNCOMMITTED_FILES));
+  }
+
+  private static String describeResult(PurgeResult result) {
+    List<String> sentences = new ArrayList<>();
+    sentences.add(
+        "Rewrote %s and deleted %s."
+            .formatted(
+                formatCount(result.rewrittenFileCount(), "file"),
+                formatCount(result.deletedObjectCount(), "object")));
+    if (result.complete()) {
+      sentences.add("The deleted rows are erased.");
+    }
+    if (result.busyPartitionCount() > 0) {
+      sentences.add(
+          "Skipped %s in use by other jobs."
+              .formatted(formatCount(result.busyPartitionCount(), "partition")));
+    }
+    if (result.retainedUntil() != null) {
+      sentences.add(
+          "Retained versions may hold deleted rows until %s."
+              .formatted(result.retainedUntil().truncatedTo(ChronoUnit.SECONDS)));
+    }
+    return String.join(" ", sentences);
+  }
+}

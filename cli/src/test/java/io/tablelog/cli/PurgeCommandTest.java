@@ -1,0 +1,106 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.testing.ObjectText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PurgeCommandTest {
+  @TempDir Path directory;
+  private Path warehouse;
+  private CommandRunner runner;
+  private String[] append;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    warehouse = directory.resolve("warehouse");
+    runner = new CommandRunner(Map.of("TABLELOG_WAREHOUSE", warehouse.toString()));
+    Path rows =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "email,region\nFIRST,north\nkept,north\nSECOND,south\nkept,south\n");
+    append = new String[] {"append", "t", rows.toString(), "--writer-id=w", "--batch=1"};
+    runner.runText("create", "t", "--schema=email string, region string", "--partition-by=region");
+    runner.runText(append);
+    runner.runText("delete", "t", "--where=email IN ('FIRST', 'SECOND')", "--no-batch-id");
+  }
+
+  @Test
+  void keepsWhatTheRetentionProtects() {
+    assertThat(runner.runText("purge", "t")).contains("Rewrote 2 files", "Retained versions");
+    assertThat(runner.runText("query", "SELECT * FROM t", "--version=2")).contains("FIRST");
+  }
+
+  @Test
+  void rewritesOnlyTheSelectedFiles() throws IOException {
+    JsonNode result = runner.runJson("purge", "t", "--where=region = 'north'", "--retention=0s");
+
+    assertThat(result.get("complete").asBoolean()).isTrue();
+    assertThat(result.get("rewritten_file_count").asLong()).isEqualTo(1);
+    assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty();
+    assertThat(ObjectText.findFiles(warehouse, "SECOND")).isNotEmpty();
+  }
+
+  @Test
+  void keepsRowsAndBatchesWhenEveryCheckpointIsLost() throws IOException {
+    runner.runText("purge", "t", "--retention=0s");
+    MoreFiles.deleteRecursively(
+        warehouse.resolve("t/metadata"), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    assertThat(
+            runner
+                .runJson("query", "SELECT * FROM t WHERE region = 'south'")
+                .findValuesAsText("email"))
+        .containsExactly("kept");
+    assertThat(runner.runJson(append).get("version").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void erasesADroppedTable() throws IOException {
+    runner.runText("drop", "t");
+    runner.runText("purge", "t", "--retention=0s");
+
+    for (String value : List.of("FIRST", "kept", "north")) {
+      assertThat(ObjectText.findFiles(warehouse, value)).isEmpty();
+    }
+  }
+
+  @Test
+  void erasesTheLocationOfAnImportedFileButNotTheFile() throws IOException {
+    Path imported =
+        Files.createDirectories(directory.resolve("lake/owner=PRIVATE")).resolve("0.parquet");
+    Files.copy(
+        Path.of(runner.runJson("files", "t", "--version=2").get(0).get("path").asText()), imported);
+    runner.runText(
+        "import", "copy", directory.resolve("lake").toString(), "--create", "--no-batch-id");
+    runner.runText("delete", "copy", "--where=owner = 'PRIVATE'", "--no-batch-id");
+
+    runner.runText("purge", "copy", "--retention=0s");
+
+    assertThat(ObjectText.findFiles(warehouse, "PRIVATE")).isEmpty();
+    assertThat(imported).exists();
+  }
+
+  @Test
+  void rejectsBadArgumentsBeforeItRewritesAnything() {
+    runner.runText("alter", "t", "--set-property=retention=1d");
+
+    assertThat(runner.runFailure(2, "purge", "t", "--retention=1s")).contains("property");
+    assertThat(runner.runFailure(2, "purge", "t", "--where=absent = 1")).contains("absent");
+    assertThat(runner.runFailure(2, "purge", "missing")).contains("missing");
+    assertThat(runner.runFailure(2, "upgrade", "missing")).contains("missing");
+    assertThat(runner.runFailure(2, "alter", "t", "--set-property=erasure-deadline=soon"))
+        .contains("erasure-deadline");
+    assertThat(runner.runText("history", "t")).doesNotContain("compact");
+  }
+}

@@ -1,0 +1,23 @@
+package io.tablelog.maintenance;
+
+import io.tablelog.core.cleanup.ErasureDelay;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a purge did, and what remains.
+ *
+ * @param complete whether no object holds a value of the selected rows that were deleted before the
+ *     purge, apart from the uncommitted files that {@code delays} names
+ * @param busyPartitionCount the partitions that other jobs kept from being rewritten
+ * @param retainedUntil when the retention stops protecting the last of those values; null if the
+ *     purge waited for that time
+ */
+public record PurgeResult(
+    boolean complete,
+    long rewrittenFileCount,
+    long deletedObjectCount,
+    long busyPartitionCount,
+    @Nullable Instant retainedUntil,
+    List<ErasureDelay> delays) {}
