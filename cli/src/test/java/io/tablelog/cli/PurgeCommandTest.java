@@ -28,7 +28,7 @@ class PurgeCommandTest {
     Path rows =
         Files.writeString(
             directory.resolve("rows.csv"),
-            "email,region\nFIRST,north\nkept,north\nSECOND,south\nkept,south\n");
+            "email,region\nFIRST,north\nSECOND,south\n" + "kept,north\nkept,south\n".repeat(20));
     append = new String[] {"append", "t", rows.toString(), "--writer-id=w", "--batch=1"};
     runner.runText("create", "t", "--schema=email string, region string", "--partition-by=region");
     runner.runText(append);
@@ -61,7 +61,8 @@ class PurgeCommandTest {
             runner
                 .runJson("query", "SELECT * FROM t WHERE region = 'south'")
                 .findValuesAsText("email"))
-        .containsExactly("kept");
+        .hasSize(20)
+        .containsOnly("kept");
     assertThat(runner.runJson(append).get("version").asLong()).isEqualTo(2);
   }
 

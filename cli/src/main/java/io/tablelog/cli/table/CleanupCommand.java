@@ -44,11 +44,7 @@ public final class CleanupCommand extends CatalogCommand {
   protected void runWithCatalog(Catalog catalog) {
     CleanupOptions options =
         new CleanupOptions(
-            Optional.ofNullable(retention),
-            Optional.empty(),
-            dryRun,
-            fullSweep,
-            CleanupOptions.DEFAULT.leaseGrace());
+            Optional.ofNullable(retention), dryRun, fullSweep, CleanupOptions.DEFAULT.leaseGrace());
     CleanupResult result =
         ProgressReporter.runWithProgress(
             getConsole(), "cleaning up", () -> catalog.cleanupTable(tableName, options));

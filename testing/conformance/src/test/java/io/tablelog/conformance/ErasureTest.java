@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.types.Row;
@@ -155,7 +156,12 @@ class ErasureTest {
   private static Table createPlantedTable(Catalog catalog, DataEngine engine, String name) {
     Table planted = catalog.createTable(name, TableDefinition.parseText("email string"));
     engine
-        .appendRows(planted, RowSource.ofRows(List.of(List.of(SECRET), List.of("user"))))
+        .appendRows(
+            planted,
+            RowSource.ofRows(
+                IntStream.range(0, INITIAL_ROW_COUNT)
+                    .mapToObj(id -> List.of(id == 0 ? SECRET : "user"))
+                    .toList()))
         .commitWithoutBatchId();
     return planted;
   }

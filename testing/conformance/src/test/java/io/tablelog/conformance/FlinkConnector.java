@@ -47,7 +47,8 @@ record FlinkConnector(Path warehouse) implements TableWriter {
   @Override
   public void appendRows(Table table, List<List<Object>> rows) throws Exception {
     List<Field> columns = Engines.getColumns(table);
-    createEnvironment()
+    StreamExecutionEnvironment environment = createEnvironment();
+    environment
         .fromData(
             rows.stream().map(row -> (Row) REPRESENTATION.encodeRow(columns, row)).toList(),
             describeRow(columns))

@@ -1,15 +1,16 @@
 package io.tablelog.upgrade;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import com.google.common.io.RecursiveDeleteOption;
-import io.tablelog.testing.ObjectText;
-import com.google.common.io.MoreFiles;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.tablelog.upgrade.ClientProgram.TABLE;
 import static io.tablelog.upgrade.Release.NEW;
 import static io.tablelog.upgrade.Release.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.testing.ObjectText;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** An upgrade lets erasure remove the values that the old release has left in its log. */
 class ErasureIT extends UpgradeFixture {
@@ -27,9 +28,11 @@ class ErasureIT extends UpgradeFixture {
 
     upgradeAndPurge();
 
-    MoreFiles.deleteRecursively(getWarehouse().resolve(TABLE + "/metadata"), RecursiveDeleteOption.ALLOW_INSECURE);
+    MoreFiles.deleteRecursively(
+        getWarehouse().resolve(TABLE + "/metadata"), RecursiveDeleteOption.ALLOW_INSECURE);
     assertRows(NEW, List.of(), "0:a:1 2:b:1");
-    assertThat(startCommand(OLD, List.of(), List.of("files", TABLE)).awaitFailure()).contains("upgrade Tablelog");
+    assertThat(startCommand(OLD, List.of(), List.of("files", TABLE)).awaitFailure())
+        .contains("upgrade Tablelog");
   }
 
   @Test
