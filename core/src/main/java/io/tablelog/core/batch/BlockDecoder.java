@@ -28,10 +28,14 @@ final class BlockDecoder {
     return floor;
   }
 
-  static List<BatchRow> readRows(byte[] block) {
+  /** Returns the last row of each writer in {@code block}. */
+  static List<BatchRow> readWriterMaxima(byte[] block) {
     BlockDecoder decoder = new BlockDecoder(block);
     List<BatchRow> rows = new ArrayList<>();
     for (BatchRow row = decoder.readRow(); row != null; row = decoder.readRow()) {
+      if (!rows.isEmpty() && row.hasSameWriter(rows.get(rows.size() - 1))) {
+        rows.remove(rows.size() - 1);
+      }
       rows.add(row);
     }
     return rows;

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies byte ranges of one segment. */
 record SegmentReader(PartStore store, BatchSegment segment) {
@@ -25,37 +26,55 @@ record SegmentReader(PartStore store, BatchSegment segment) {
 
   private static final long BYTES_PER_ROW = 64;
 
-  private record CachedBlock(byte[] bytes) implements Cacheable {
-    @Override
-    public long getMemoryByteCount() {
-      return bytes.length;
+  /** The maxima are decoded once, because after a failover every writer needs a lookup. */
+  private record WriterMaxima(List<BatchRow> rows) {
+    WriterMaxima(byte[] block) {
+      this(BlockDecoder.readWriterMaxima(block));
+    }
+
+    /**
+     * Returns the result of {@link SegmentReader#findFloor}, or null if that needs the writer's
+     * other rows.
+     */
+    @Nullable BatchRow findFloor(BatchRow key) {
+      int position =
+          Collections.binarySearch(rows, key.getWriterUpperBound(), BatchRow::compareKey);
+      int index = position >= 0 ? position : -position - 2;
+      BatchRow maximum = index < 0 ? BatchRow.MINIMUM : rows.get(index);
+      return rows.isEmpty() || maximum.compareKey(key) > 0 ? null : maximum;
+    }
+
+    long getMemoryByteCount() {
+      return rows.stream()
+          .mapToLong(row -> BYTES_PER_ROW + row.writer().length + row.sourceId().length)
+          .sum();
     }
   }
 
-  /** The maxima are decoded once, because after a failover every writer needs a lookup. */
-  private record CachedIndex(BatchSegmentIndex index, List<BatchRow> writerMaxima)
-      implements Cacheable {
-    CachedIndex(BatchSegmentIndex index) {
-      this(index, BlockDecoder.readRows(index.getWriterMaxima().toByteArray()));
+  private record CachedBlock(byte[] bytes, WriterMaxima maxima) implements Cacheable {
+    CachedBlock(byte[] bytes) {
+      this(bytes, new WriterMaxima(bytes));
+    }
+
+    BatchRow findFloor(BatchRow key) {
+      BatchRow floor = maxima.findFloor(key);
+      return floor != null ? floor : BlockDecoder.findFloor(bytes, key);
     }
 
     @Override
     public long getMemoryByteCount() {
-      return (long) index.getSerializedSize() * INDEX_EXPANSION
-          + writerMaxima.stream()
-              .mapToLong(row -> BYTES_PER_ROW + row.writer().length + row.sourceId().length)
-              .sum();
+      return bytes.length + maxima.getMemoryByteCount();
+    }
+  }
+
+  private record CachedIndex(BatchSegmentIndex index, WriterMaxima maxima) implements Cacheable {
+    CachedIndex(BatchSegmentIndex index) {
+      this(index, new WriterMaxima(index.getWriterMaxima().toByteArray()));
     }
 
-    /** Returns the maximum of {@code key}'s writer, or a smaller row if that writer has none. */
-    BatchRow findMaximum(BatchRow key) {
-      int position =
-          Collections.binarySearch(writerMaxima, key.getWriterUpperBound(), BatchRow::compareKey);
-      return position >= 0 ? writerMaxima.get(position) : getRowBefore(-position - 1);
-    }
-
-    private BatchRow getRowBefore(int position) {
-      return position == 0 ? BatchRow.MINIMUM : writerMaxima.get(position - 1);
+    @Override
+    public long getMemoryByteCount() {
+      return (long) index.getSerializedSize() * INDEX_EXPANSION + maxima.getMemoryByteCount();
     }
   }
 
@@ -88,17 +107,15 @@ record SegmentReader(PartStore store, BatchSegment segment) {
         .thenCompose(
             cached -> {
               BatchSegmentIndex index = cached.index();
-              if (!cached.writerMaxima().isEmpty()) {
-                BatchRow maximum = cached.findMaximum(key);
-                if (maximum.compareKey(key) <= 0) {
-                  return completedFuture(maximum);
-                }
+              BatchRow floor = cached.maxima().findFloor(key);
+              if (floor != null) {
+                return completedFuture(floor);
               }
               int blockIndex =
                   findFloorIndex(index.getBlocksList(), BatchSegmentIndex.Block::getFirstKey, key);
               return loadRange(
                       index.getBlocks(blockIndex).getRange(), CachedBlock.class, CachedBlock::new)
-                  .thenApply(block -> BlockDecoder.findFloor(block.bytes(), key));
+                  .thenApply(block -> block.findFloor(key));
             });
   }
 
