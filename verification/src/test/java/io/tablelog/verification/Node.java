@@ -4,7 +4,9 @@ import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -21,6 +23,9 @@ final class Node implements Scheduler {
 
   /** Runs before each task. */
   Consumer<Node> stepListener = node -> {};
+
+  /** Run when the process crashes, which resets its connections. */
+  final Set<Runnable> crashListeners = new LinkedHashSet<>();
 
   private final EventLoop loop;
   private final long nanoOrigin;
@@ -42,6 +47,7 @@ final class Node implements Scheduler {
   void crashNode() {
     loop.traceEvent(() -> name + " crashes");
     crashed = true;
+    List.copyOf(crashListeners).forEach(Runnable::run);
   }
 
   void pauseNode() {

@@ -2,11 +2,12 @@ package io.tablelog.verification;
 
 import io.tablelog.verification.PeriodicWriters.Sample;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * One seeded run in which servers with bounded capacity are offered several times what they can
- * commit, and may be restarted meanwhile. The backlog must drain at half of the capacity or more,
- * and latency must then be normal.
+ * commit, and may be restarted meanwhile. Throughput must stay near the capacity, every append must
+ * finish, and latency must be normal once the backlog has drained.
  */
 final class OverloadSimulation {
   /** Gives a server a capacity of about 300 commits a second, which keeps a run short. */
@@ -19,6 +20,7 @@ final class OverloadSimulation {
 
   private static final double MIN_THROUGHPUT_RATIO = 0.5;
   private static final Duration OVERLOAD_TIME = Duration.ofSeconds(3);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration NORMAL_LATENCY = Duration.ofSeconds(1);
 
   final Cluster cluster;
@@ -63,16 +65,19 @@ final class OverloadSimulation {
       loop.scheduleTask(loop.drawDuration(OVERLOAD_TIME), () -> restartServers(downtime));
     }
     long startNanos = loop.getNanoTime();
-    long deadlineNanos =
-        startNanos
-            + downtime.toNanos()
-            + (long) (OVERLOAD_TIME.toNanos() * loadFactor / MIN_THROUGHPUT_RATIO);
     Sample sample = writers.startSample();
     writers.startAppends(interval, interval);
     loop.advanceTime(OVERLOAD_TIME);
     writers.stopAppends();
-    loop.runUntil(
-        () -> sample.isFinished() || loop.getNanoTime() > deadlineNanos, Duration.ofMinutes(5));
+    loop.advanceTime(downtime.plus(SETTLING_TIME));
+    BooleanSupplier isBehind =
+        () ->
+            sample.results.size()
+                < MIN_THROUGHPUT_RATIO
+                    * CAPACITY_PER_SECOND
+                    * (loop.getNanoTime() - startNanos - downtime.toNanos())
+                    / 1e9;
+    loop.runUntil(() -> sample.isFinished() || isBehind.getAsBoolean(), Duration.ofMinutes(5));
     String outcome =
         "%d of %d appends in %.1f s; serverCount=%d clientCount=%d downtime=%s"
             .formatted(

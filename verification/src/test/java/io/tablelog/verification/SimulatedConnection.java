@@ -55,13 +55,15 @@ record SimulatedConnection(
     Cluster.Server server = cluster.servers.get(address);
     Node node = server.node();
     CompletableFuture<T> response = new CompletableFuture<>();
-    // The connection to a crashed process is refused at once.
+    Runnable failCall =
+        () ->
+            response.completeExceptionally(
+                new ServiceException(Code.SERVER_UNAVAILABLE, "No answer from " + address));
+    // The connection to a crashed process is refused or reset at once.
     Scheduler.Cancellable deadline =
-        client.scheduleTask(
-            node.isCrashed() ? MAX_LATENCY : DEADLINE,
-            () ->
-                response.completeExceptionally(
-                    new ServiceException(Code.SERVER_UNAVAILABLE, "No answer from " + address)));
+        client.scheduleTask(node.isCrashed() ? MAX_LATENCY : DEADLINE, failCall);
+    Runnable resetConnection = () -> client.scheduleTask(MAX_LATENCY, failCall);
+    node.crashListeners.add(resetConnection);
     context.addCancellationListener(
         () -> response.completeExceptionally(ServiceException.createCancellation()));
     Function<Permit, CompletableFuture<T>> receiveCall =
@@ -96,7 +98,11 @@ record SimulatedConnection(
                 returnAnswer(receiveCall.apply(permit), returnLatency, permit, context, response));
       }
     }
-    return response.whenComplete((value, failure) -> deadline.cancelTask());
+    return response.whenComplete(
+        (value, failure) -> {
+          deadline.cancelTask();
+          node.crashListeners.remove(resetConnection);
+        });
   }
 
   private <T> void returnAnswer(

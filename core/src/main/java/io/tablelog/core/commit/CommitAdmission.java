@@ -200,6 +200,7 @@ final class CommitAdmission {
     String winner = position.writerAddress();
     boolean isSilent = request.getSilentServersList().contains(winner);
     if (!request.getAcceptsRedirect()
+        || pacing.keepsBacklog()
         || winner.isEmpty()
         || winner.equals(pacing.getServerAddress())
         || (!isSilent && request.getUnreachableServersList().contains(winner))) {

@@ -274,7 +274,8 @@ public final class CommitLoop {
   }
 
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
-    pacing.recordAttempt(scheduler.getNanoTime() - startNanos, decided.size() + queue.size());
+    int requestCount = decided.size() + queue.size();
+    pacing.recordAttempt(scheduler.getNanoTime() - startNanos, requestCount);
     follower.applyLogFile(file);
     entriesInFlight = List.of();
     if (file.body().getAttemptId().equals(attemptId)) {
@@ -290,7 +291,7 @@ public final class CommitLoop {
                     one.answer().deliverAnswer(one.pending().response, file.body().getVersion()));
           });
     } else {
-      pacing.recordLoss(file);
+      pacing.recordLoss(file, requestCount);
       discardRound(file.getSequence(), decided);
     }
     startRound();

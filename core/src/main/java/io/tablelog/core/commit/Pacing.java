@@ -62,6 +62,7 @@ final class Pacing {
   private long wonSequence = -1;
   private int consecutiveLossCount;
   private boolean lostToServer;
+  private boolean hasMoreLoadThanWinner;
   private long contendedUntilNanos;
   private long attemptNanos;
   private long lossNanos;
@@ -107,7 +108,9 @@ final class Pacing {
     consecutiveLossCount = 0;
   }
 
-  void recordLoss(LogFile winner) {
+  /** Records a lost race, after which {@code requestCount} requests are waiting. */
+  void recordLoss(LogFile winner, int requestCount) {
+    hasMoreLoadThanWinner = requestCount >= winner.body().getRecordsCount() + BURST_REQUEST_COUNT;
     lossNanos = scheduler.getNanoTime();
     lostToServer = !winner.body().getWriterAddress().isEmpty();
     consecutiveLossCount = Math.min(consecutiveLossCount + 1, MAXIMUM_COUNTED_LOSSES);
@@ -116,6 +119,16 @@ final class Pacing {
 
   void recordIdle() {
     consecutiveLossCount = 0;
+  }
+
+  /**
+   * Returns whether a server keeps its requests although it has lost. One client's false alarm
+   * would otherwise move the whole load to a server that has yet to decode it.
+   */
+  boolean keepsBacklog() {
+    return hasLostLastAttempt()
+        && hasMoreLoadThanWinner
+        && consecutiveLossCount <= LOSSES_WITHOUT_BACKOFF;
   }
 
   boolean hasLostLastAttempt() {

@@ -121,14 +121,14 @@ final class RequestWindow {
     averageResponseByteCount += RESPONSE_SIZE_WEIGHT * (byteCount - averageResponseByteCount);
   }
 
+  synchronized boolean hasWaitingRequests() {
+    return !queued.isEmpty();
+  }
+
   private void releaseWaitingCapacity() {
     if (waitingCapacity != null) {
       waitingCapacity.incrementAndGet();
     }
-  }
-
-  private boolean hasWaitingRequests() {
-    return !queued.isEmpty();
   }
 
   private boolean hasCapacity() {

@@ -113,13 +113,15 @@ final class Route {
         new LastAnswer(server, nowNanos, averageNanos + (latencyNanos - averageNanos) / 16);
   }
 
-  /** Forgets what it has learned from servers that will all return with empty caches. */
+  /**
+   * Forgets what it has learned from servers that will all return with empty caches. The window
+   * keeps its size, because a larger one would send them the whole backlog at once.
+   */
   void recordOutage() {
     if (carriesCommits) {
       servers = ranks;
     }
     lastAnswer = null;
-    window.setSize(RequestWindow.DEFAULT_SIZE);
   }
 
   /** Returns whether any server has answered since the last outage. */

@@ -48,6 +48,7 @@ final class RoutingPass<R> {
   private final CallSettings settings;
   private final Scheduler scheduler;
   private final Route route;
+  private final RequestWindow window;
   private final TableRequest<R> request;
   private final long deadlineNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -67,6 +68,7 @@ final class RoutingPass<R> {
     this.settings = settings;
     this.scheduler = settings.scheduler();
     this.route = route;
+    this.window = route.getWindow(request.getRequestClass());
     this.request = request;
     this.deadlineNanos = deadlineNanos;
   }
@@ -215,6 +217,9 @@ final class RoutingPass<R> {
     if (countLiveAttempts() == 0) {
       scheduleStallCheck(route.getStallTimeout(server, request));
     }
+    if (route.carriesCommits() && window.hasWaitingRequests()) {
+      server.recordBacklog();
+    }
     Attempt attempt = new Attempt(scheduler, deadlineNanos, true);
     attempts.put(server, attempt);
     TableRequest<R> copy = request.editCommit(commit -> addRedirectOptions(commit, server));
@@ -284,7 +289,6 @@ final class RoutingPass<R> {
       followRedirect(server, commit.getRedirectAddress());
       return;
     }
-    route.getWindow(request.getRequestClass()).setSize(attempt.getWindow());
     if (budgetedServers.contains(server)) {
       server.refundRetry();
     }
@@ -293,6 +297,11 @@ final class RoutingPass<R> {
       degradeOvertakenServers(attempt.getSentNanos());
       route.recordAnswer(server, attempt.getSentNanos(), scheduler.getNanoTime());
     }
+    completePass(attempt, response);
+  }
+
+  private void completePass(Attempt attempt, R response) {
+    window.setSize(attempt.getWindow());
     finishPass(() -> result.complete(response));
   }
 
@@ -348,7 +357,7 @@ final class RoutingPass<R> {
         && (known.isTransient() || known.getCode() == Code.INTERNAL)) {
       failures.put(server, known);
       server.recordAnswer();
-      route.getWindow(request.getRequestClass()).setSize(attempt.getWindow());
+      window.setSize(attempt.getWindow());
     } else {
       server.recordAnswer();
       failPass(failure);
@@ -402,7 +411,7 @@ final class RoutingPass<R> {
     if (!attempt.isCancelled()) {
       Futures.observeOutcome(
           Futures.callOperation(() -> direct.sendRequest(request, attempt)),
-          response -> handleEvent(() -> finishPass(() -> result.complete(response))),
+          response -> handleEvent(() -> completePass(attempt, response)),
           failure -> handleEvent(() -> acceptDirectFailure(attempt, failure)));
     }
   }

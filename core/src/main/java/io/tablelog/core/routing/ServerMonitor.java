@@ -208,6 +208,14 @@ final class ServerMonitor {
     }
   }
 
+  /**
+   * Reports that requests wait for the server's window, so that a silence is probably only load.
+   */
+  synchronized void recordBacklog() {
+    timeoutFactor = MAX_TIMEOUT_FACTOR;
+    stableSinceNanos = scheduler.getNanoTime();
+  }
+
   synchronized void markDegraded() {
     if (isReachable() && getHealth() != Health.DEGRADED) {
       changeHealth(Health.DEGRADED);
