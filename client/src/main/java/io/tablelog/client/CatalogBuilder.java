@@ -160,9 +160,6 @@ public final class CatalogBuilder {
     LeaseHolder holder = LeaseHolders.describeToken(findToken()).setHost(readHostName()).build();
     ClientSettings settings = new ClientSettings(label, holder, leaseTimeout, requestTimeout);
     ObjectStore store = openStore();
-    if (servers.isEmpty()) {
-      DirectModeWarmUp.startIfUseful(store.getLocation(""));
-    }
     Map<String, GrpcConnection> connections = new LinkedHashMap<>();
     for (String server : servers) {
       connections.put(

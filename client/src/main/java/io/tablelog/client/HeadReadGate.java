@@ -3,8 +3,9 @@ package io.tablelog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -13,25 +14,53 @@ import java.util.function.Supplier;
  * Thread-safe.
  */
 final class HeadReadGate {
-  private final Executor executor;
-  private volatile CompletableFuture<Void> opened = completedFuture(null);
+  /** From this repetition of a read on, the handle's other calls wait for it. */
+  private static final int PRIORITY_REPETITION_NUMBER = 3;
 
-  HeadReadGate(Executor executor) {
-    this.executor = executor;
+  /**
+   * Enough for a repetition that receives only changes. It doubles whenever it proves too short, so
+   * a slow read ends, and a stalled one delays no commit for long.
+   */
+  private static final Duration INITIAL_ACKNOWLEDGEMENT_DELAY = Duration.ofMillis(20);
+
+  private final Scheduler scheduler;
+  private volatile CompletableFuture<Void> readsAllowed = completedFuture(null);
+  private volatile CompletableFuture<Void> acknowledgementsAllowed = completedFuture(null);
+
+  HeadReadGate(Scheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
-  /** Starts {@code call} once the priority reads that are in progress now have ended. */
-  <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
-    CompletableFuture<Void> current = opened;
-    return current.isDone() ? call.get() : current.thenComposeAsync(unused -> call.get(), executor);
+  <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
+    return startAfter(readsAllowed, read);
   }
 
-  /** Starts {@code read} now, and delays new calls until it succeeds or fails. */
-  <T> CompletableFuture<T> startPriorityRead(Supplier<CompletableFuture<T>> read) {
+  <T> CompletableFuture<T> acknowledgeCommit(Supplier<CompletableFuture<T>> acknowledgement) {
+    return startAfter(acknowledgementsAllowed, acknowledgement);
+  }
+
+  /** Starts {@code read}, which includes any further repetitions. */
+  <T> CompletableFuture<T> repeatRead(int repetitionNumber, Supplier<CompletableFuture<T>> read) {
+    if (repetitionNumber < PRIORITY_REPETITION_NUMBER) {
+      return read.get();
+    }
     CompletableFuture<Void> ended = new CompletableFuture<>();
+    CompletableFuture<Void> delayed =
+        scheduler.completeAfter(
+            INITIAL_ACKNOWLEDGEMENT_DELAY.multipliedBy(
+                1L << (repetitionNumber - PRIORITY_REPETITION_NUMBER)));
     synchronized (this) {
-      opened = opened.thenCompose(unused -> ended);
+      readsAllowed = readsAllowed.thenCompose(unused -> ended);
+      acknowledgementsAllowed =
+          acknowledgementsAllowed.thenCompose(unused -> ended.runAfterEither(delayed, () -> {}));
     }
     return Futures.callOperation(read).whenComplete((result, failure) -> ended.complete(null));
+  }
+
+  private <T> CompletableFuture<T> startAfter(
+      CompletableFuture<Void> allowed, Supplier<CompletableFuture<T>> call) {
+    return allowed.isDone()
+        ? call.get()
+        : allowed.thenComposeAsync(unused -> call.get(), scheduler);
   }
 }

@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * What one table handle has seen: its incarnation, highest version and newest definition. All of
@@ -48,12 +47,6 @@ final class TableSession {
 
   /** As a staleness bound, accepts any version from the request's minimum on. */
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
-
-  /**
-   * From this repetition of a head read on, the handle's new head reads and the acknowledgements of
-   * its commits wait for it.
-   */
-  private static final int PRIORITY_REPETITION_NUMBER = 3;
 
   private record KnownDefinition(long version, TableDefinition definition) {}
 
@@ -237,7 +230,8 @@ final class TableSession {
         .thenApply(RefusalException::requireAccepted)
         .thenCompose(
             accepted ->
-                headReads.startCall(() -> recordCommit(request.getRecord().getEntry(), accepted)))
+                headReads.acknowledgeCommit(
+                    () -> recordCommit(request.getRecord().getEntry(), accepted)))
         .exceptionally(
             failure -> {
               throw Failures.translateCommitFailure(failure);
@@ -283,7 +277,7 @@ final class TableSession {
   private CompletableFuture<DescribedPage> readWithDefinition(
       ReadRequest.Builder builder, RequestContext context) {
     return isHeadRead(builder)
-        ? headReads.startCall(() -> sendAttempt(builder, 0, context))
+        ? headReads.startRead(() -> sendAttempt(builder, 0, context))
         : sendAttempt(builder, 0, context);
   }
 
@@ -298,15 +292,13 @@ final class TableSession {
    */
   private CompletableFuture<DescribedPage> repeatRead(
       ReadRequest request, int repetitionNumber, RequestContext context) {
-    Supplier<CompletableFuture<DescribedPage>> read =
+    return headReads.repeatRead(
+        repetitionNumber,
         () ->
             sendAttempt(
                 request.toBuilder().setMaxStalenessMs(UNBOUNDED_STALENESS_MS),
                 repetitionNumber,
-                context);
-    return repetitionNumber == PRIORITY_REPETITION_NUMBER
-        ? headReads.startPriorityRead(read)
-        : read.get();
+                context));
   }
 
   private CompletableFuture<DescribedPage> sendAttempt(

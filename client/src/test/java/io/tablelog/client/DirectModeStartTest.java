@@ -43,11 +43,6 @@ class DirectModeStartTest {
     }
   }
 
-  @Test
-  void completesWarmUp() {
-    assertThat(DirectModeWarmUp.appendAndPlan().files()).hasSize(1);
-  }
-
   /** Creates a table in the warehouse that its argument names, and appends a file. */
   static final class DirectWriter {
     private DirectWriter() {}

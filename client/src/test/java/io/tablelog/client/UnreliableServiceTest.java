@@ -134,33 +134,34 @@ class UnreliableServiceTest extends DirectModeFixture {
   }
 
   @Test
-  void delaysOnlyTheAcknowledgementForAPlanThatTheHandlesOwnAppendsKeepInvalidating() {
+  void acknowledgesACommitWhileAnInvalidatedPlanIsStalled() {
     DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
-    DelayedRead attempt =
-        invalidateThreeAttempts(
-            firstAttempt,
-            index -> {
-              try (Append append = handle.beginAppend().join()) {
-                addFiles(append, "a", 1);
-                append.commitBatch(BatchId.of("writer", index));
-              }
-            });
-    try (Append append = handle.beginAppend().join()) {
-      addFiles(append, "a", 1);
-      CompletableFuture<Void> logged = new CompletableFuture<>();
-      commitFaults.add(
-          response -> response.whenComplete((value, failure) -> logged.complete(null)));
-      CompletableFuture<Committed> committed = append.commitBatchAsync(BatchId.of("writer", 3));
-      logged.join();
-      assertThat(listFiles(table)).hasSize(4);
-      assertThat(committed).isNotDone();
+    DelayedRead attempt = invalidateThreeAttempts(firstAttempt, this::commitBatch);
 
-      attempt.delivery().complete(null);
+    commitBatch(3);
 
-      assertThat(slowPlan.join().files()).hasSize(3);
-      assertThat(committed.join().version()).isEqualTo(5);
+    assertThat(slowPlan).isNotDone();
+    attempt.delivery().complete(null);
+    assertThat(slowPlan.join().files()).hasSize(4);
+  }
+
+  @Test
+  void finishesASlowPlanThatTheHandlesOwnAppendsKeepInvalidating() {
+    for (int index = 0; index < 12; index++) {
+      readFaults.add(
+          response ->
+              response.thenCombine(
+                  scheduler.completeAfter(Duration.ofMillis(100)), (page, unused) -> page));
     }
+    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
+
+    for (int batchNumber = 0; !slowPlan.isDone(); batchNumber++) {
+      commitBatch(batchNumber);
+    }
+
+    assertThat(slowPlan).isCompleted();
+    assertThat(readFaults).as("the delays of attempts that were not needed").isNotEmpty();
   }
 
   @Test
@@ -242,6 +243,13 @@ class UnreliableServiceTest extends DirectModeFixture {
           .isInstanceOf(CommitOutcomeUnknownException.class);
     }
     assertThat(listFiles(table)).hasSize(1);
+  }
+
+  private void commitBatch(int batchNumber) {
+    try (Append append = handle.beginAppend().join()) {
+      addFiles(append, "a", 1);
+      append.commitBatch(BatchId.of("writer", batchNumber));
+    }
   }
 
   private DelayedRead delayNextRead() {
