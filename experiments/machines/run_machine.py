@@ -4,12 +4,16 @@
 import argparse
 import dataclasses
 import datetime
+import functools
+import http.server
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import urllib.request
 
@@ -18,6 +22,10 @@ from refusing_proxy import RefusingProxy
 STORAGE_PORT = 9000
 PROXY_PORT = 9100
 COORDINATOR_PORT = 7500
+PROGRESS_PORT = 7501
+POLL_INTERVAL_S = 0.2
+# Every run preloads its tables, and a longer history would take minutes.
+MAX_LOG_ENTRY_COUNT = 100_000
 SERVER_URL = "http://127.0.0.1:7401"
 
 
@@ -35,27 +43,27 @@ SMALL_SERVER_OPTIONS = format_fixed_heap("2880m")
 
 @dataclasses.dataclass(frozen=True)
 class Scenario:
-    """The machines of a workload. Without storage machines, one client machine runs everything."""
+    """The processes of a workload."""
 
-    storage_count: int = 3
     server_count: int = 2
-    client_count: int = 2
-    # The --kinds of each worker on one client machine.
+    # The --kinds of each worker on one client machine. Without workers, that machine runs everything.
     worker_kinds: tuple = ("writer",) * 38 + ("merge,dashboard",) * 2
     has_small_server: bool = False
-    preload_s: int = 85
 
 
-OVERLOAD = Scenario(server_count=1, worker_kinds=("writer",) * 2, has_small_server=True, preload_s=50)
-ONE_MACHINE = Scenario(storage_count=0, server_count=0, client_count=1, worker_kinds=())
+OVERLOAD = Scenario(server_count=1, worker_kinds=("writer",) * 2, has_small_server=True)
+ONE_MACHINE = Scenario(server_count=0, worker_kinds=())
 SCENARIOS = {
+    "steady": Scenario(),
     "restart": Scenario(),
     "server-faults": Scenario(),
     "restart-peak": Scenario(server_count=3, worker_kinds=("writer,dashboard",) * 4),
+    "aligned-bursts": Scenario(worker_kinds=("writer", "writer", "dashboard")),
+    "commit-ceiling": Scenario(server_count=1, worker_kinds=("writer",) * 2),
     "direct-writers": Scenario(server_count=0, worker_kinds=("writer",) * 4),
     "commit-overload-3x": OVERLOAD,
     "commit-overload-10x": OVERLOAD,
-    "commit-overload-long": dataclasses.replace(OVERLOAD, client_count=1, worker_kinds=("writer",) * 4),
+    "commit-overload-long": OVERLOAD,
     "burst-many-tables": ONE_MACHINE,
     "outage-backfill": ONE_MACHINE,
 }
@@ -65,50 +73,59 @@ def sleep_until(unix_time):
     time.sleep(max(0, unix_time - time.time()))
 
 
-def fetch_server_path(path):
-    """Returns the local server's response, or an empty string if it fails."""
+def wait_until(get_value):
+    """Returns the first true result of get_value."""
+    while not (value := get_value()):
+        time.sleep(POLL_INTERVAL_S)
+    return value
+
+
+def fetch_url(url):
+    """Returns the response, or an empty string if the request fails."""
     try:
-        with urllib.request.urlopen(SERVER_URL + path, timeout=1) as response:
+        with urllib.request.urlopen(url, timeout=1) as response:
             return response.read().decode()
     except OSError:
         return ""
 
 
 def count_commits():
-    lines = fetch_server_path("/metrics").splitlines()
+    lines = fetch_url(SERVER_URL + "/metrics").splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith("tablelog_commits_total{"))
 
 
 class Run:
     """This machine's processes in one run of one installation."""
 
-    def __init__(self, arguments, name, hosts, installation, slot_index):
+    def __init__(self, arguments, name, installation, run_name):
         self.host = arguments.host
         self.scenario = SCENARIOS[name]
-        self.storage_hosts, self.server_hosts, self.client_hosts = hosts
+        self.storage_hosts = arguments.storage_hosts if self.scenario.worker_kinds else []
+        self.server_hosts = arguments.server_hosts[: self.scenario.server_count]
+        self.client_hosts = arguments.client_hosts
+        self.simulator_launcher = arguments.installations / arguments.simulator / "bin" / "tablelog"
         directory_name, _, variant = installation.partition("+")
         self.launcher = arguments.installations / directory_name / "bin" / "tablelog"
         self.server_options = os.environ["SERVER_OPTIONS_" + variant] if variant else ""
-        self.workload_file = arguments.workloads / f"{name}.json"
-        self.faults = json.loads(self.workload_file.read_text()).get("faults", [])
-        self.slot_start = arguments.start + slot_index * arguments.slot_seconds
-        self.slot_end = self.slot_start + arguments.slot_seconds - 2
-        self.load_start = self.slot_start + self.scenario.preload_s
+        self.workload = json.loads((arguments.workloads / f"{name}.json").read_text())
+        for table in self.workload["tables"]:
+            table["log_entry_count"] = min(table["log_entry_count"], MAX_LOG_ENTRY_COUNT)
+        self.faults = self.workload.get("faults", [])
+        self.timeout_s = arguments.timeout
         self.data_directory = arguments.data / "run"
-        self.output_directory = arguments.output / f"{name}.{installation}.{self.slot_start}.{self.client_hosts[0]}"
+        self.output_directory = arguments.output / run_name
         self.processes = []
 
     def run_processes(self):
-        sleep_until(self.slot_start)
         self.output_directory.mkdir(parents=True)
         try:
             if self.host in self.storage_hosts:
                 self.run_storage_node()
             elif self.host in self.server_hosts:
                 self.run_server()
-            else:
+            elif self.host in self.client_hosts:
                 self.run_clients()
-            sleep_until(self.slot_end)
+            self.fetch_time("end")
         finally:
             for process in self.processes:
                 process.kill()
@@ -116,6 +133,14 @@ class Run:
             if not self.storage_hosts:
                 self.start_process("down", ["cluster", "down", "--directory", self.data_directory]).wait()
             shutil.rmtree(self.data_directory, ignore_errors=True)
+
+    def publish_time(self, stage, unix_time):
+        (self.output_directory / f"{stage}.txt").write_text(str(unix_time))
+
+    def fetch_time(self, stage):
+        """Waits until the coordinator has published the Unix time of the run's "start" or "end"."""
+        url = f"http://{self.client_hosts[0]}:{PROGRESS_PORT}/{self.output_directory.name}/{stage}.txt"
+        return float(wait_until(lambda: fetch_url(url)))
 
     def format_endpoints(self):
         return ",".join(f"http://{host}:{STORAGE_PORT}" for host in self.storage_hosts)
@@ -133,7 +158,8 @@ class Run:
                 AWS_SECRET_ACCESS_KEY="simulator",
             )
         with open(self.output_directory / f"{name}.log", "a") as log:
-            command = [*command_prefix, self.launcher, *map(str, arguments)]
+            launcher = self.simulator_launcher if name == "storage" else self.launcher
+            command = [*command_prefix, launcher, *map(str, arguments)]
             process = subprocess.Popen(
                 command, env=environment | variables, cwd=self.output_directory, stdout=log, stderr=log
             )
@@ -142,7 +168,7 @@ class Run:
 
     def record_event(self, event):
         with open(self.output_directory / "events.csv", "a") as events:
-            print(f"{event},{time.time() - self.load_start:.2f}", file=events)
+            print(f"{event},{time.time():.2f}", file=events)
 
     def list_faults(self, target):
         return [fault for fault in self.faults if fault["target"] == target]
@@ -156,7 +182,7 @@ class Run:
             "pause": (lambda: process.send_signal(signal.SIGSTOP), lambda: process.send_signal(signal.SIGCONT)),
             "misconfigure": (lambda: proxy.refusing.set(), lambda: proxy.refusing.clear()),
         }[fault["action"]]
-        sleep_until(self.load_start + fault["start_s"])
+        sleep_until(self.fetch_time("start") + fault["start_s"])
         begin_fault()
         self.record_event(fault["action"])
         time.sleep(fault["duration_s"])
@@ -179,17 +205,16 @@ class Run:
             targets = {PROXY_PORT + index: (host, STORAGE_PORT) for index, host in enumerate(self.storage_hosts)}
             proxy = RefusingProxy(targets)
             endpoints = ",".join(f"http://127.0.0.1:{port}" for port in targets)
-        sleep_until(self.slot_start + 5)
         self.start_server(endpoints)
         for fault in self.list_faults("service_node"):
-            sleep_until(self.load_start + fault["start_s"] - 2)
+            sleep_until(self.fetch_time("start") + fault["start_s"] - 2)
             previous_count = count_commits()
             time.sleep(1)
             is_committer = count_commits() > previous_count
             if is_committer or fault.get("count", 1) == len(self.server_hosts):
                 self.apply_fault(fault, lambda: self.start_server(endpoints), proxy)
         if proxy:
-            sleep_until(self.slot_end)
+            self.fetch_time("end")
             proxy.stop_proxy()
 
     def start_server(self, endpoints):
@@ -201,21 +226,24 @@ class Run:
             TABLELOG_S3_ENDPOINTS=endpoints,
             TABLELOG_JAVA_OPTS=(SMALL_SERVER_OPTIONS + " " if is_small else "") + self.server_options,
         )
-        while not fetch_server_path("/readyz") and time.time() < self.slot_end:
-            time.sleep(0.05)
+        wait_until(lambda: fetch_url(SERVER_URL + "/readyz") or self.processes[-1].poll() is not None)
         self.record_event("ready")
 
     def run_clients(self):
         coordinator = f"{self.client_hosts[0]}:{COORDINATOR_PORT}"
-        arguments = ["bench", self.workload_file, "--report", "report.json", "--time-series", "series.csv"]
+        (self.output_directory / "workload.json").write_text(json.dumps(self.workload))
+        arguments = ["bench", "workload.json", "--report", "report.json", "--time-series", "series.csv"]
         arguments += ["--no-cold-start"]
         if self.storage_hosts:
-            start_time = datetime.datetime.fromtimestamp(self.load_start, datetime.timezone.utc)
             arguments += ["--workers", len(self.scenario.worker_kinds) * len(self.client_hosts)]
             arguments += ["--listen", f"0.0.0.0:{COORDINATOR_PORT}"]
-            arguments += ["--fault-command", "true", "--start-at", start_time.isoformat()]
+            arguments += ["--fault-command", "true"]
         else:
             arguments += ["--directory", self.data_directory]
+        # The previous run's processes end first.
+        time.sleep(2)
+        for host in self.server_hosts:
+            wait_until(lambda: fetch_url(f"http://{host}:7401/readyz"))
         for kinds in self.scenario.worker_kinds:
             is_small = self.scenario.worker_kinds.count(kinds) > 8
             self.start_process(
@@ -224,17 +252,28 @@ class Run:
                 TABLELOG_JAVA_OPTS=SMALL_WORKER_OPTIONS if is_small else LARGE_WORKER_OPTIONS,
             )
         if self.host == self.client_hosts[0]:
-            sleep_until(self.slot_start + 5)
-            self.start_process("bench", arguments)
+            self.run_coordinator(arguments)
+
+    def run_coordinator(self, arguments):
+        process = self.start_process("bench", arguments, command_prefix=["timeout", "-k", "5", str(self.timeout_s)])
+        wait_until(lambda: self.find_load_start() or process.poll() is not None)
+        self.publish_time("start", self.find_load_start() or 0)
+        process.wait()
+        self.publish_time("end", time.time())
+
+    def find_load_start(self):
+        match = re.search(r"the load runs for .* from (\S+\.\d{3})", (self.output_directory / "bench.log").read_text())
+        return match and datetime.datetime.fromisoformat(match[1] + "+00:00").timestamp()
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--host", required=True, help="this machine")
-    parser.add_argument("--node-hosts", required=True, help="the machines for storage and servers, with commas")
-    parser.add_argument("--client-hosts", required=True, help="the machines for clients, with commas")
-    parser.add_argument("--start", required=True, type=int, help="the Unix time of the first slot")
-    parser.add_argument("--slot-seconds", type=int, default=270)
+    for role in ("storage", "server", "client"):
+        parser.add_argument(f"--{role}-hosts", default=[], type=lambda text: text.split(","), help="with commas")
+    parser.add_argument("--simulator", required=True, help="the installation that runs the storage nodes")
+    parser.add_argument("--label", required=True, help="distinguishes this series in the output")
+    parser.add_argument("--timeout", type=int, default=360, help="the limit for each run, in seconds")
     for name in ("installations", "workloads", "data", "output"):
         parser.add_argument("--" + name, required=True, type=lambda text: pathlib.Path(text).resolve())
     parser.add_argument("plans", nargs="+", metavar="WORKLOAD=INSTALLATION,...")
@@ -243,19 +282,16 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    node_hosts = iter(arguments.node_hosts.split(","))
-    client_hosts = iter(arguments.client_hosts.split(","))
+    if arguments.host == arguments.client_hosts[0]:
+        handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=arguments.output)
+        progress_server = http.server.ThreadingHTTPServer(("", PROGRESS_PORT), handler)
+        threading.Thread(target=progress_server.serve_forever, daemon=True).start()
     for plan in arguments.plans:
         name, installations = plan.split("=")
-        scenario = SCENARIOS[name]
-        hosts = (
-            [next(node_hosts) for _ in range(scenario.storage_count)],
-            [next(node_hosts) for _ in range(scenario.server_count)],
-            [next(client_hosts) for _ in range(scenario.client_count)],
-        )
-        if any(arguments.host in group for group in hosts):
-            for slot_index, installation in enumerate(filter(None, installations.split(","))):
-                Run(arguments, name, hosts, installation, slot_index).run_processes()
+        for index, installation in enumerate(installations.split(",")):
+            Run(arguments, name, installation, f"{name}.{arguments.label}.{index}.{installation}").run_processes()
+    # The other machines must still fetch the last run's end.
+    time.sleep(2)
 
 
 if __name__ == "__main__":

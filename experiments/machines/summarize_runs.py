@@ -31,8 +31,9 @@ def format_summary(summary):
 def print_run(root, directory):
     print("==", directory.name)
     events = [row for file in root.glob(f"*/{directory.name}/events.csv") for row in csv.reader(file.open())]
-    events.sort(key=lambda event: float(event[1]))
-    print("  events:", *(f"{name}@{time_s}" for name, time_s in events if float(time_s) > 0))
+    start_time = float((directory / "start.txt").read_text())
+    events = sorted((float(unix_time) - start_time, name) for name, unix_time in events)
+    print("  events:", *(f"{name}@{time_s:.2f}" for time_s, name in events if time_s > 0))
     if not (directory / "series.csv").exists():
         print("  no time series")
         return
@@ -49,6 +50,8 @@ def print_run(root, directory):
     report = json.loads((directory / "report.json").read_text())
     fields = ("append", "storage_put", "plan", "generator_lag")
     print("  p50/p99/max ms:", *(f"{field} {format_summary(report[field])}" for field in fields))
+    for group in report["groups"]:
+        print("   ", json.dumps(group))
     print(" ", *(f"{field}={report[field]}" for field in ("violation_count", "clock_error_ms", "errors")))
     ends_s = [fault["start_s"] - 1 for fault in report["faults"][1:]] + [float("inf")]
     for fault, end_s in zip(report["faults"], ends_s):
@@ -63,5 +66,5 @@ def print_run(root, directory):
 
 if __name__ == "__main__":
     output_root = pathlib.Path(sys.argv[1])
-    for log in sorted(output_root.glob("*/*/bench.log"), key=lambda file: file.parent.name):
-        print_run(output_root, log.parent)
+    for marker in sorted(output_root.glob("*/*/start.txt"), key=lambda file: file.parent.name):
+        print_run(output_root, marker.parent)

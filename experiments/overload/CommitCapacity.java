@@ -9,6 +9,7 @@ import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -56,7 +57,8 @@ public final class CommitCapacity {
             .setWarehouse(System.getenv("TABLELOG_WAREHOUSE"))
             .setServers(List.of(System.getenv("TABLELOG_SERVERS")));
     List<Catalog> catalogs = Stream.generate(builder::build).limit(CATALOG_COUNT).toList();
-    catalogs.get(0).createTable("t", TableDefinition.parseText("id bigint, day bigint", "day"));
+    TableDefinition definition = TableDefinition.parseText("id bigint, day bigint", "day");
+    catalogs.get(0).createTable("t", definition.withProperties(Map.of("maintenance", "false")));
     Executor loaders = Executors.newFixedThreadPool(LOADER_THREAD_COUNT);
     for (int index = 0; index < writerCount; index++) {
       Catalog catalog = catalogs.get(index % CATALOG_COUNT);

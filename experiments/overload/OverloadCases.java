@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -27,9 +28,9 @@ import java.util.stream.IntStream;
 /** Each case starts a cold server on a table of 200,000 files, and exercises one mechanism. */
 public final class OverloadCases implements AutoCloseable {
   private static final List<String> CASES =
-      List.of("cancellation", "fairness", "replay", "callbacks", "descriptors");
+      List.of("cancellation", "readers", "fairness", "replay", "callbacks", "descriptors");
   private static final int COMMIT_COUNT = 1000;
-  private static final int FILES_PER_COMMIT = 200;
+  static final int FILES_PER_COMMIT = 200;
   private static final int DESCRIPTOR_LIMIT = 600;
   private static final Predicate ONE_PARTITION = Predicates.equal("day", 1L);
 
@@ -38,6 +39,7 @@ public final class OverloadCases implements AutoCloseable {
   private final Matcher banner;
   private final Catalog catalog;
   private final Table table;
+  private final List<Process> planClients = new ArrayList<>();
 
   private OverloadCases(String installation, String warehouse) throws IOException {
     this.warehouse = warehouse;
@@ -62,7 +64,10 @@ public final class OverloadCases implements AutoCloseable {
   public static void main(String[] arguments) throws Exception {
     try (Catalog direct = Catalog.builder().setWarehouse(arguments[1]).build()) {
       Table table =
-          direct.createTable("t", TableDefinition.parseText("id bigint, day bigint", "day"));
+          direct.createTable(
+              "t",
+              TableDefinition.parseText("id bigint, day bigint", "day")
+                  .withProperties(Map.of("maintenance", "false")));
       for (int day = 0; day < COMMIT_COUNT; day++) {
         appendFiles(table, day, FILES_PER_COMMIT);
       }
@@ -78,6 +83,7 @@ public final class OverloadCases implements AutoCloseable {
   private String runCase(String name) throws Exception {
     return switch (name) {
       case "cancellation" -> measureCancellation();
+      case "readers" -> measureStoppedReaders();
       case "fairness" -> measureFairness();
       case "replay" -> measureReplay();
       case "callbacks" -> measureCallbacks();
@@ -86,29 +92,30 @@ public final class OverloadCases implements AutoCloseable {
     };
   }
 
-  private String measureCancellation() throws InterruptedException {
-    // No term matches a file, but every part's bounds cover all of them.
-    Predicate expensive =
-        Predicates.or(
-            IntStream.range(0, 3000)
-                .mapToObj(
-                    index ->
-                        Predicates.and(
-                            Predicates.equal("id", 2L * (index % FILES_PER_COMMIT) + 1),
-                            Predicates.notEqual("day", -1L - index)))
-                .toList());
-    try (Catalog leaving = openCatalog()) {
-      Table handle = leaving.loadTable("t");
-      startCalls(8, index -> handle.planScanAsync(expensive, Duration.ZERO));
-      Thread.sleep(3000);
-    }
+  private String measureCancellation() throws Exception {
+    Process client = startPlanClient("expensive", 8);
+    Thread.sleep(3000);
+    client.destroyForcibly();
     Thread.sleep(2000);
     long startMs = measureServerTime();
     Thread.sleep(3000);
-    return "%.2f cores 2 s after the client left; then a full scan: %s"
+    return "%.2f cores 2 s after the client was killed; then a full scan: %s"
         .formatted(
             (measureServerTime() - startMs) / 3000.0,
             timeCall(() -> table.planScan(Predicates.alwaysTrue())));
+  }
+
+  private String measureStoppedReaders() throws Exception {
+    Runnable scan = () -> table.planScan(PlanClient.matchAllFiles());
+    scan.run();
+    String alone = timeCall(scan);
+    for (int index = 0; index < 2; index++) {
+      Process client = startPlanClient("large", 500);
+      Thread.sleep(1000);
+      new ProcessBuilder("kill", "-STOP", Long.toString(client.pid())).start().waitFor();
+    }
+    Thread.sleep(3000);
+    return "a full scan: %s alone, %s beside two stopped readers".formatted(alone, timeCall(scan));
   }
 
   private String measureFairness() throws InterruptedException {
@@ -171,6 +178,16 @@ public final class OverloadCases implements AutoCloseable {
         + http.send(readiness, HttpResponse.BodyHandlers.ofString()).body().strip();
   }
 
+  private Process startPlanClient(String kind, int planCount) throws IOException {
+    String classPath = System.getProperty("java.class.path");
+    ProcessBuilder command = new ProcessBuilder("java", "-cp", classPath, "PlanClient", warehouse);
+    command.command().addAll(List.of(banner.group(1), kind, Integer.toString(planCount)));
+    Process client = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    planClients.add(client);
+    client.inputReader().readLine();
+    return client;
+  }
+
   private Catalog openCatalog() {
     return Catalog.builder()
         .setWarehouse(warehouse)
@@ -219,6 +236,7 @@ public final class OverloadCases implements AutoCloseable {
 
   @Override
   public void close() {
+    planClients.forEach(Process::destroyForcibly);
     catalog.close();
     server.destroyForcibly().onExit().join();
   }
