@@ -73,7 +73,15 @@ public final class DataEngine implements AutoCloseable {
 
   /** Adds rows. A nullable column that the input lacks is null. */
   public Job appendRows(Table table, RowSource source) {
-    return new AppendJob(database, table, source);
+    return new AppendJob(database, table, source, /* sharesLease= */ true);
+  }
+
+  /**
+   * Like {@link #appendRows}, for a process that appends once and exits. The job has its own lease,
+   * which its commit closes. That saves such a process one of three log writes.
+   */
+  public Job appendRowsWithOwnLease(Table table, RowSource source) {
+    return new AppendJob(database, table, source, /* sharesLease= */ false);
   }
 
   /**

@@ -186,6 +186,38 @@ class AppendTest extends WarehouseTest {
   }
 
   @Test
+  void writesColumnsOfTheHeadThroughAnOutdatedHandle() {
+    Table table = createTable("id int, tag string");
+    Table otherHandle = catalog.loadTable("t");
+
+    otherHandle.alterTable(SchemaChange.dropColumn("tag"));
+    otherHandle.alterTable(SchemaChange.addColumn("tag", PrimitiveType.STRING));
+    engine.appendRows(table, createSource(List.of(1, "a"))).commitBatch(BatchId.of("writer", 1));
+    otherHandle.alterTable(SchemaChange.addColumn("score", PrimitiveType.INT));
+    appendRows(table, List.of(2, "b", 7));
+
+    assertThat(queryRows("SELECT * FROM t ORDER BY id"))
+        .containsExactly(createRow(1, "a", null), createRow(2, "b", 7));
+  }
+
+  @Test
+  void closesItsOwnLeaseWithTheCommit() {
+    Table table = createTable("id int");
+    Job job = engine.appendRowsWithOwnLease(table, createSource(List.of(1)));
+    BatchId batch = BatchId.of("writer", 1);
+
+    assertThat(job.commitBatch(batch).duplicate()).isFalse();
+    assertThat(table.getLeases()).isEmpty();
+    assertThat(
+            engine
+                .appendRows(table, createSource(List.of("invalid")))
+                .commitBatch(batch)
+                .duplicate())
+        .isTrue();
+    assertThat(readTable()).containsExactly("1");
+  }
+
+  @Test
   void commitsEmptyBatch() {
     JobResult result = appendRows(createTable("id int, tag string", "tag"));
     assertThat(result.added().fileCount()).isZero();

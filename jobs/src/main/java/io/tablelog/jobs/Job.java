@@ -5,7 +5,7 @@ import io.tablelog.client.BatchId;
 /** A change to a table that does its work when it is committed, and then appears atomically. */
 public abstract class Job {
   /**
-   * Runs the job exactly once. If {@code batch} is committed already, this reads no input and
+   * Runs the job exactly once. If {@code batch} is committed already, this reads no input file and
    * returns the original version.
    *
    * @throws IllegalArgumentException if the input is invalid; nothing is committed

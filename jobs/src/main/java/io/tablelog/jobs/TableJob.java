@@ -31,6 +31,9 @@ public abstract class TableJob extends Job {
 
   @Override
   public final JobResult commitBatch(BatchId batch) {
+    if (detectsDuplicates()) {
+      return runWithRetries(batch);
+    }
     return table
         .findDuplicate(batch, operation)
         .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
@@ -53,6 +56,11 @@ public abstract class TableJob extends Job {
         }
       }
     }
+  }
+
+  /** Returns whether {@link #runAttempt} looks up its batch itself, concurrently with its work. */
+  protected boolean detectsDuplicates() {
+    return false;
   }
 
   /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */

@@ -17,6 +17,6 @@ public final class AppendCommand extends FileJobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.appendRows(table, createSource());
+    return engine.appendRowsWithOwnLease(table, createSource());
   }
 }

@@ -14,10 +14,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The rows of a Java program. They are converted on the calling thread, because it may reuse them.
- */
-record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows)
+/** Rows of Java objects. They are converted on the calling thread, because it may reuse them. */
+record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<List<?>> rows)
     implements Input.Rows {
   private static final TextParser TEXT = new TextParser(InputOptions.DEFAULT, NumberSyntax.JSON);
 
@@ -26,7 +24,7 @@ record JavaInput(Schema schema, List<String> columnNames, Iterable<List<?>> rows
 
   @Override
   public String getName() {
-    return "Input";
+    return name;
   }
 
   @Override

@@ -1,17 +1,18 @@
 package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * The rows that a job adds to a table. They are read when the job runs, and again if it restarts.
@@ -23,10 +24,23 @@ public final class RowSource {
     JSON_LINES
   }
 
-  private final Function<Schema, List<Input>> opener;
+  /** More rows take longer to encode than the head of a table takes to read. */
+  private static final int MAX_SMALL_ROW_COUNT = 20_000;
 
-  private RowSource(Function<Schema, List<Input>> opener) {
+  private final Opener opener;
+  private final boolean isSmallCollection;
+
+  /** After a restart under another schema, the positions of a row could denote other columns. */
+  private final AtomicReference<Schema> firstSchema = new AtomicReference<>();
+
+  @FunctionalInterface
+  private interface Opener {
+    List<Input> openInputs(Schema schema, Schema firstSchema);
+  }
+
+  private RowSource(Opener opener, boolean isSmallCollection) {
     this.opener = opener;
+    this.isSmallCollection = isSmallCollection;
   }
 
   /**
@@ -40,11 +54,12 @@ public final class RowSource {
     List<Path> files = List.copyOf(paths);
     checkArgument(!files.isEmpty(), "No input file is given");
     return new RowSource(
-        schema -> {
+        (schema, firstSchema) -> {
           List<Input> inputs = files.stream().map(path -> openFile(path, schema, options)).toList();
           options.checkAppliesTo(inputs);
           return inputs;
-        });
+        },
+        /* isSmallCollection= */ false);
   }
 
   /**
@@ -57,7 +72,8 @@ public final class RowSource {
     List<String> names = List.copyOf(columnNames);
     checkArgument(!names.isEmpty(), "columnNames is empty");
     return ofJavaRows(
-        schema -> names.stream().map(name -> schema.getField(name).name()).toList(), rows);
+        (schema, firstSchema) -> names.stream().map(name -> schema.getField(name).name()).toList(),
+        rows);
   }
 
   /**
@@ -65,26 +81,43 @@ public final class RowSource {
    * first read.
    */
   public static RowSource ofRows(Iterable<? extends List<?>> rows) {
-    // After a restart under another schema, positions could denote other columns.
-    AtomicReference<List<String>> firstNames = new AtomicReference<>();
     return ofJavaRows(
-        schema -> {
-          firstNames.compareAndSet(null, schema.getFields().stream().map(Field::name).toList());
-          return requireNonNull(firstNames.get());
-        },
-        rows);
+        (schema, firstSchema) -> firstSchema.getFields().stream().map(Field::name).toList(), rows);
   }
 
   private static RowSource ofJavaRows(
-      Function<Schema, List<String>> getColumnNames, Iterable<? extends List<?>> rows) {
+      BiFunction<Schema, Schema, List<String>> getColumnNames, Iterable<? extends List<?>> rows) {
     RepeatableRows repeatable = new RepeatableRows(rows);
     return new RowSource(
-        schema -> List.of(new JavaInput(schema, getColumnNames.apply(schema), repeatable)));
+        (schema, firstSchema) ->
+            List.of(
+                new JavaInput(
+                    "Input", schema, getColumnNames.apply(schema, firstSchema), repeatable)),
+        rows instanceof Collection<?> collection && collection.size() <= MAX_SMALL_ROW_COUNT);
   }
 
   /** Returns the inputs in order, for the engine that runs a job on a table with {@code schema}. */
   public List<Input> openInputs(Schema schema) {
-    return opener.apply(schema);
+    bindPositions(schema);
+    return previewInputs(schema);
+  }
+
+  /** Like {@link #openInputs}, for a {@code schema} that may be outdated, and so is not bound. */
+  public List<Input> previewInputs(Schema schema) {
+    return opener.openInputs(schema, Objects.requireNonNullElse(firstSchema.get(), schema));
+  }
+
+  /**
+   * Binds the positions of rows without names to the columns of {@code schema}, unless they are
+   * bound.
+   */
+  public void bindPositions(Schema schema) {
+    firstSchema.compareAndSet(null, schema);
+  }
+
+  /** Returns whether the rows are few and in memory, so that reading them has no side effect. */
+  public boolean isSmallCollection() {
+    return isSmallCollection;
   }
 
   /** Opens Parquet files, or a CSV file as one string column for each name in its header. */

@@ -1,9 +1,10 @@
 package io.tablelog.data.job;
 
-import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableWrite;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.engine.Database;
@@ -11,63 +12,148 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.file.DataFileWriter;
 import io.tablelog.data.input.Input;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.input.SmallParquetFiles;
 import io.tablelog.data.input.WriteLimits;
 import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.TableJob;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Adds rows without reading the table. */
 public final class AppendJob extends TableJob {
   private final Database database;
   private final RowSource source;
+  private final boolean sharesLease;
 
-  public AppendJob(Database database, Table table, RowSource source) {
+  /** Unless {@code sharesLease} is set, the job opens a lease that its commit closes. */
+  public AppendJob(Database database, Table table, RowSource source, boolean sharesLease) {
     super(table, "append");
     this.database = database;
     this.source = source;
+    this.sharesLease = sharesLease;
+  }
+
+  @Override
+  protected boolean detectsDuplicates() {
+    return source.isSmallCollection();
   }
 
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
-    // Job has just read the head to look up the batch, so the definition is current.
-    try (Append append = table.beginAppend()) {
-      TableDefinition definition =
-          batch == null ? table.getSnapshot().getDefinition() : append.getDefinition();
-      List<Input> inputs = source.openInputs(definition.getSchema());
-      List<DataFile> files =
-          inputs.stream().allMatch(Input.Rows.class::isInstance)
-              ? writeRows(inputs, definition, append.getFileAllocator())
-              : convertParquet(definition, append.getFileAllocator());
-      append.addFiles(files);
-      return JobResult.createResult(
-          batch == null ? append.commitWithoutBatchId() : append.commitBatch(batch),
-          files,
-          List.of(),
-          1);
+    if (source.isSmallCollection()) {
+      return writeDuringHeadRead(batch);
+    }
+    // TableJob has just read the head to look up a batch, so the definition is current.
+    TableDefinition definition =
+        batch == null ? table.getSnapshot().getDefinition() : table.getDefinition();
+    try (TableWrite write = beginWrite()) {
+      return commitFiles(write, writeSource(definition, write.getFileAllocator()), batch);
     }
   }
 
-  private List<DataFile> writeRows(
+  /**
+   * Writes the rows speculatively, for the definition that the handle knows. The files are
+   * committed only if the head confirms that definition, and does not have the batch.
+   */
+  private JobResult writeDuringHeadRead(@Nullable BatchId batch) {
+    CompletableFuture<Optional<Committed>> headRead =
+        batch == null
+            ? table.getAsync().getSnapshot(Duration.ZERO).thenApply(head -> Optional.empty())
+            : table.getAsync().findDuplicate(batch, operation);
+    TableDefinition assumed = table.getDefinition();
+    try (TableWrite write = beginWrite(headRead)) {
+      Optional<List<DataFile>> files = tryWritePreview(assumed, write.getFileAllocator());
+      Optional<Committed> duplicate = Transfers.awaitResult(headRead);
+      if (duplicate.isPresent()) {
+        return JobResult.createResult(duplicate.get(), List.of(), List.of(), 0);
+      }
+      TableDefinition current = table.getDefinition();
+      if (files.isEmpty() || !current.equals(assumed)) {
+        return commitFiles(write, writeSource(current, write.getFileAllocator()), batch);
+      }
+      source.bindPositions(current.getSchema());
+      return commitFiles(write, files.get(), batch);
+    }
+  }
+
+  /** A failure of {@code headRead}, as for a dropped table, takes precedence over the lease's. */
+  private TableWrite beginWrite(CompletableFuture<?> headRead) {
+    try {
+      return beginWrite();
+    } catch (RuntimeException e) {
+      Transfers.awaitResult(headRead);
+      throw e;
+    }
+  }
+
+  private TableWrite beginWrite() {
+    TableWrite write = sharesLease ? table.beginAppend() : table.beginTransaction();
+    write.setOperation(operation);
+    return write;
+  }
+
+  /** Returns empty if the rows do not fit {@code assumed}, which may be outdated. */
+  private Optional<List<DataFile>> tryWritePreview(
+      TableDefinition assumed, FileAllocator allocator) {
+    try {
+      return Optional.of(
+          writeInputs(source.previewInputs(assumed.getSchema()), assumed, allocator));
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static JobResult commitFiles(
+      TableWrite write, List<DataFile> files, @Nullable BatchId batch) {
+    write.addFiles(files);
+    Committed committed = batch == null ? write.commitWithoutBatchId() : write.commitBatch(batch);
+    return JobResult.createResult(committed, files, List.of(), 1);
+  }
+
+  private List<DataFile> writeSource(TableDefinition definition, FileAllocator allocator) {
+    return writeInputs(source.openInputs(definition.getSchema()), definition, allocator);
+  }
+
+  private List<DataFile> writeInputs(
       List<Input> inputs, TableDefinition definition, FileAllocator allocator) {
     WriteLimits.checkFieldCount(definition.getSchema());
+    List<Input.Rows> rowInputs = new ArrayList<>();
+    for (Input input : inputs) {
+      Optional<Input.Rows> rows =
+          input instanceof Input.Parquet file
+              ? SmallParquetFiles.openRows(file.path(), definition.getSchema())
+              : Optional.of((Input.Rows) input);
+      if (rows.isEmpty()) {
+        return convertParquet(definition, allocator);
+      }
+      rowInputs.add(rows.get());
+    }
+    return writeRows(rowInputs, definition, allocator);
+  }
+
+  private List<DataFile> writeRows(
+      List<Input.Rows> inputs, TableDefinition definition, FileAllocator allocator) {
     try (TableWriter writer =
         new TableWriter(
             definition,
             table.getObjectStore(),
             allocator::allocatePath,
             database.getWriterOptions())) {
-      for (Input input : inputs) {
+      for (Input.Rows input : inputs) {
         var unused =
-            ((Input.Rows) input)
-                .readRows(
-                    database.getThreadCount(),
-                    row -> {
-                      writer.writeRow(row);
-                      WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());
-                    });
+            input.readRows(
+                database.getThreadCount(),
+                row -> {
+                  writer.writeRow(row);
+                  WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());
+                });
       }
       writer.flushPendingRows();
       WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());
@@ -77,7 +163,7 @@ public final class AppendJob extends TableJob {
     }
   }
 
-  /** DuckDB reads the Parquet types and codecs that a data file cannot have. */
+  /** DuckDB uses all cores, and reads the Parquet types and codecs that a data file cannot have. */
   private List<DataFile> convertParquet(TableDefinition definition, FileAllocator allocator) {
     try (Session session = database.openSession()) {
       DataFileWriter writer = new DataFileWriter(session, table, definition, allocator);

@@ -5,6 +5,7 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 import static java.util.Objects.requireNonNull;
 
+import io.tablelog.client.Append;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -105,6 +106,10 @@ final class MicroBatchWrite implements StreamingWrite {
   }
 
   private StartedWrite startWrite() {
+    // A run's first micro-batch opens the handle's lease concurrently with its checks.
+    if (replacement == null && !run.isStarted()) {
+      var unused = table.beginAppendAsync().thenAccept(Append::close);
+    }
     Optional<Committed> duplicate =
         run.beginMicroBatch(query, table, options.findValue(BatchIds.WRITER_ID), operation);
     TableVersion target =

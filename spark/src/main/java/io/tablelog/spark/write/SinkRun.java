@@ -47,7 +47,7 @@ public final class SinkRun {
    */
   Optional<Committed> beginMicroBatch(
       StreamExecution query, Table table, Optional<String> requestedId, String operation) {
-    if (writerId != null) {
+    if (isStarted()) {
       return Optional.empty();
     }
     MicroBatch batch = MicroBatch.of(query);
@@ -73,6 +73,11 @@ public final class SinkRun {
     return duplicate;
   }
 
+  /** Returns whether the checkpoint has been compared with the table. */
+  boolean isStarted() {
+    return writerId != null;
+  }
+
   /** Returns the version whose schema the whole run writes. The first call loads it. */
   TableVersion resolveTarget(Supplier<TableVersion> loadTarget) {
     if (target == null) {
@@ -91,6 +96,9 @@ public final class SinkRun {
 
   /** Returns the commit of {@code batch} under the query's former writer id, if it is in effect. */
   private static Optional<Committed> finishWriter(Table table, MicroBatch batch, String formerId) {
+    if (batch.epoch() == 0 && !batch.replayed()) {
+      return Optional.empty();
+    }
     Optional<CommittedBatch> original = table.findBatch(batch.getBatchId(formerId));
     if (original.isEmpty()) {
       return Optional.empty();
