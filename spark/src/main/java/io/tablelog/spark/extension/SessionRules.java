@@ -1,5 +1,6 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
 import io.tablelog.spark.write.HideOverwriteConditions;
 import org.apache.spark.sql.SparkSessionExtensions;
 
@@ -8,6 +9,12 @@ final class SessionRules {
   private SessionRules() {}
 
   static void injectRules(SparkSessionExtensions extensions) {
+    // Spark builds the parser of each session, and has no other hook for a new session.
+    extensions.injectParser(
+        (session, parser) -> {
+          StoreCheckpointFileManager.installAsDefault(session.sparkContext().hadoopConfiguration());
+          return parser;
+        });
     extensions.injectPreCBORule(session -> new HideOverwriteConditions());
     extensions.injectHintResolutionRule(session -> new RefuseStreamTimeTravel());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());

@@ -1,0 +1,239 @@
+package io.tablelog.spark.checkpoint;
+
+import static io.tablelog.spark.checkpoint.BufferedFileStream.MAX_BUFFERED_BYTE_COUNT;
+
+import com.google.common.base.Suppliers;
+import io.tablelog.spark.checkpoint.CheckpointBucket.Support;
+import io.tablelog.storage.StorageException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes each checkpoint file on {@code s3a://} with one conditional PUT, where Spark's manager
+ * writes a temporary file and renames it in about 25 requests. Spark's manager still serves other
+ * schemes, stores without create-if-absent, large files, overwrites, and most operations on
+ * directories. Both write the same files. Thread-safe.
+ */
+public final class StoreCheckpointFileManager implements CheckpointFileManager {
+  private static final String CLASS_KEY = "spark.sql.streaming.checkpointFileManagerClass";
+
+  private final Path root;
+  private final @Nullable CheckpointBucket bucket;
+  private final @Nullable DriverFence fence;
+  private final Supplier<CheckpointFileManager> sparkManager;
+
+  /** The successor of the last entry that this manager wrote to the offset log or commit log. */
+  private volatile @Nullable Path nextEntry;
+
+  /** Spark calls this constructor, with the directory or file that the manager is for. */
+  public StoreCheckpointFileManager(Path root, Configuration configuration) {
+    this(root, configuration, S3aAccess.findAccess(root, configuration).orElse(null));
+  }
+
+  private StoreCheckpointFileManager(
+      Path root, Configuration configuration, @Nullable S3aAccess access) {
+    this(
+        root,
+        access == null ? null : access.bucket(),
+        access == null
+            ? Suppliers.ofInstance(createSparkManager(root, configuration))
+            : access.sparkManager());
+  }
+
+  StoreCheckpointFileManager(
+      Path root, @Nullable CheckpointBucket bucket, Supplier<CheckpointFileManager> sparkManager) {
+    this.root = root;
+    this.bucket = bucket;
+    this.sparkManager = sparkManager;
+    this.fence =
+        bucket != null && CheckpointPaths.isOffsetLog(root)
+            ? new DriverFence(bucket, root, System::nanoTime)
+            : null;
+  }
+
+  /**
+   * Makes this class the default. A setting of the user, before or after this call, overrides it.
+   */
+  public static void installAsDefault(Configuration applicationConfiguration) {
+    applicationConfiguration.setIfUnset(CLASS_KEY, StoreCheckpointFileManager.class.getName());
+  }
+
+  static CheckpointFileManager createSparkManager(Path path, Configuration configuration) {
+    Configuration withoutManager = new Configuration(configuration);
+    withoutManager.unset(CLASS_KEY);
+    return CheckpointFileManager.create(path, withoutManager);
+  }
+
+  @Override
+  public CancellableFSDataOutputStream createAtomic(Path path, boolean overwrites) {
+    Supplier<CancellableFSDataOutputStream> openWithSpark = () -> createWithSpark(path, overwrites);
+    return routeCall(
+        store ->
+            new BufferedFileStream(
+                content -> publishFile(path, content, overwrites), openWithSpark),
+        openWithSpark);
+  }
+
+  /**
+   * Even a file that may be overwritten is created conditionally, so that a late copy of a hedged
+   * request cannot replace what a retried task wrote afterwards.
+   */
+  private void publishFile(Path path, byte[] content, boolean overwrites) throws IOException {
+    checkFence(DriverFence::mayCreateEntry);
+    Optional<Boolean> isStored =
+        routeCall(store -> Optional.of(store.createFile(path, content)), Optional::empty);
+    if (isStored.isEmpty() || (overwrites && !isStored.get())) {
+      writeWithSpark(path, content, overwrites);
+    } else if (!isStored.get()) {
+      throw new FileAlreadyExistsException(path.toString());
+    } else if (CheckpointPaths.isProgressLog(root) && root.equals(path.getParent())) {
+      long batchId = CheckpointPaths.parseBatchId(path);
+      checkFence(current -> current.confirmEntry(batchId));
+      nextEntry = new Path(root, Long.toString(batchId + 1));
+    }
+  }
+
+  /** Throws the exception that Spark reports as two queries which use one checkpoint. */
+  private void checkFence(Predicate<DriverFence> check) throws FileAlreadyExistsException {
+    if (fence != null && usesBucket() && !check.test(fence)) {
+      throw new FileAlreadyExistsException(
+          "Another run of the query has taken over %s, or that directory was deleted"
+              .formatted(root));
+    }
+  }
+
+  private CancellableFSDataOutputStream createWithSpark(Path path, boolean overwrites) {
+    if (bucket != null) {
+      // Hadoop requires the parent, which mkdirs may have skipped.
+      sparkManager.get().mkdirs(path.getParent());
+    }
+    return sparkManager.get().createAtomic(path, overwrites);
+  }
+
+  private void writeWithSpark(Path path, byte[] content, boolean overwrites) throws IOException {
+    CancellableFSDataOutputStream output = createWithSpark(path, overwrites);
+    try {
+      output.write(content);
+      output.close();
+    } finally {
+      output.cancel();
+    }
+  }
+
+  @Override
+  public FSDataInputStream open(Path path) {
+    Supplier<FSDataInputStream> openWithSpark = () -> sparkManager.get().open(path);
+    return routeCall(
+        store -> {
+          byte[] prefix =
+              store
+                  .readFiles(List.of(path), MAX_BUFFERED_BYTE_COUNT + 1)
+                  .get(0)
+                  // The Scala trait declares no checked exception, but its callers catch this one.
+                  .orElseThrow(
+                      () ->
+                          ExceptionUtils.<RuntimeException>asRuntimeException(
+                              new FileNotFoundException(path.toString())));
+          return prefix.length > MAX_BUFFERED_BYTE_COUNT
+              ? openWithSpark.get()
+              : new FSDataInputStream(new SeekableBytes(prefix));
+        },
+        openWithSpark);
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    return routeCall(store -> existsInBucket(store, path), () -> sparkManager.get().exists(path));
+  }
+
+  private boolean existsInBucket(CheckpointBucket store, Path path) {
+    // Spark asks before it creates these two, and creating them has the right outcome in any case.
+    if (path.equals(nextEntry)) {
+      return false;
+    } else if (path.equals(root) && CheckpointPaths.isProgressLog(root)) {
+      return true;
+    }
+    return CheckpointPaths.isFile(path) ? store.hasFile(path) : store.hasFileOrDirectory(path);
+  }
+
+  @Override
+  public FileStatus[] list(Path directory, PathFilter filter) {
+    Supplier<FileStatus[]> listWithSpark = () -> sparkManager.get().list(directory, filter);
+    return routeCall(
+        store -> {
+          if (CheckpointPaths.isProgressLog(directory)) {
+            return store.listFiles(directory).stream()
+                .filter(file -> filter.accept(file.getPath()))
+                .toArray(FileStatus[]::new);
+          }
+          // Hadoop would fail on a directory for which mkdirs wrote no marker.
+          return store.hasFileOrDirectory(directory) ? listWithSpark.get() : new FileStatus[0];
+        },
+        listWithSpark);
+  }
+
+  @Override
+  public void mkdirs(Path directory) {
+    // Until a file sink's log directory exists, its readers take uncommitted files for output.
+    if (!usesBucket() || CheckpointPaths.isFileSinkLog(directory)) {
+      sparkManager.get().mkdirs(directory);
+    }
+  }
+
+  @Override
+  public void delete(Path path) {
+    if (bucket != null
+        && bucket.getSupport() == Support.CONFIRMED
+        && CheckpointPaths.isFile(path)) {
+      bucket.deleteFile(path);
+    } else {
+      sparkManager.get().delete(path);
+    }
+  }
+
+  @Override
+  public boolean isLocal() {
+    return bucket == null && sparkManager.get().isLocal();
+  }
+
+  @Override
+  public Path createCheckpointDirectory() {
+    return bucket == null ? sparkManager.get().createCheckpointDirectory() : root;
+  }
+
+  private boolean usesBucket() {
+    return bucket != null && bucket.getSupport() != Support.MISSING;
+  }
+
+  /**
+   * Until a conditional write has succeeded, a permanent error may only mean that the store refuses
+   * this client's requests, so Spark's manager takes over.
+   */
+  private <T> T routeCall(Function<CheckpointBucket, T> bucketCall, Supplier<T> sparkCall) {
+    if (bucket != null && usesBucket()) {
+      try {
+        return bucketCall.apply(bucket);
+      } catch (StorageException e) {
+        if (e.isRetryable() || bucket.getSupport() == Support.CONFIRMED) {
+          throw e;
+        }
+        bucket.recordMissingSupport(String.valueOf(e.getMessage()));
+      }
+    }
+    return sparkCall.get();
+  }
+}
