@@ -183,8 +183,9 @@ class ErasureTest {
     assertIcebergRows();
     assertThat(table.getSnapshot().getDeletedRowCount()).isPositive();
     assertThat(StoredValues.findKeys(warehouse, SECRET))
+        .anyMatch(key -> key.endsWith(".avro"))
         .extracting(key -> key.split("/")[1])
-        .contains("data", "log", "metadata", "export");
+        .contains("data", "log", "metadata");
   }
 
   private void assertErasure() throws Exception {
