@@ -96,7 +96,12 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
                       1 + byteCount / PERMIT_BYTE_COUNT);
           FileCopy copy =
               runWithPermits(
-                  permitCount, () -> copier.copyLiveRows(group.files(), options.sortColumns()));
+                  permitCount,
+                  () ->
+                      copier.copyLiveRows(
+                          group.files(),
+                          options.sortColumns(),
+                          Math.max(1, permitCount / PERMITS_PER_THREAD)));
           progress.reportProgress(
               "Copying groups", completedCount.incrementAndGet(), groups.size());
           return copy;

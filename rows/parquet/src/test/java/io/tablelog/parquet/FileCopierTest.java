@@ -34,8 +34,15 @@ class FileCopierTest {
 
   /** The smallest memory limit gives more sorted runs than one merge takes. */
   @ParameterizedTest
-  @CsvSource({"false, 100000000", "true, 100000000", "true, 400000"})
-  void keepsLiveRowsWithTheirLineageAndMapsTheirPositions(boolean isSorted, long memoryByteCount) {
+  @CsvSource({
+    "false, 100000000, 1",
+    "true, 100000000, 1",
+    "true, 400000, 1",
+    "false, 100000000, 3",
+    "true, 400000, 3"
+  })
+  void keepsLiveRowsWithTheirLineageAndMapsTheirPositions(
+      boolean isSorted, long memoryByteCount, int threadCount) {
     List<DataFile> inputs = IntStream.range(0, 3).mapToObj(this::writeInput).toList();
     WriterOptions options =
         WriterOptions.DEFAULT
@@ -45,7 +52,7 @@ class FileCopierTest {
 
     FileCopy copy =
         new FileCopier(table.createReader(), table.store, table::allocatePath, options)
-            .copyLiveRows(inputs, isSorted ? List.of("key") : List.of());
+            .copyLiveRows(inputs, isSorted ? List.of("key") : List.of(), threadCount);
 
     List<String> expectedRows = table.readRows(inputs, columns);
     if (isSorted) {

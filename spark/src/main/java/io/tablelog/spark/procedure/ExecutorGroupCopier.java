@@ -57,6 +57,6 @@ record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
             allocator::allocatePath,
             TableFiles.getWriterOptions()
                 .withTargetByteCount(group.computeOutputLimit(options.targetByteCount())))
-        .copyLiveRows(group.files(), options.sortColumns());
+        .copyLiveRows(group.files(), options.sortColumns(), 1);
   }
 }

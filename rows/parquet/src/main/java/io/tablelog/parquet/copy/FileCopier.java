@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
@@ -47,23 +48,29 @@ public final class FileCopier {
   /**
    * Copies the live rows, in the order of {@code sortColumns} with nulls last, and otherwise of the
    * inputs.
+   *
+   * @param threadCount the threads that encode; with 1, the caller's thread does all the work
    */
-  public FileCopy copyLiveRows(List<DataFile> inputs, List<String> sortColumns) {
+  public FileCopy copyLiveRows(List<DataFile> inputs, List<String> sortColumns, int threadCount) {
     List<RoaringBitmap> deleted =
         Transfers.awaitResult(reader.getVectorReader().readVectors(inputs));
     return copyRows(
         inputs,
         Streams.zip(inputs.stream(), deleted.stream(), TableReader::getLivePositions).toList(),
-        sortColumns);
+        sortColumns,
+        threadCount);
   }
 
   /** Copies the rows at each input's {@code positions}, deleted or not, in their order. */
   public FileCopy copyRows(List<DataFile> inputs, List<RoaringBitmap> positions) {
-    return copyRows(inputs, positions, List.of());
+    return copyRows(inputs, positions, List.of(), 1);
   }
 
   private FileCopy copyRows(
-      List<DataFile> inputs, List<RoaringBitmap> positions, List<String> sortColumns) {
+      List<DataFile> inputs,
+      List<RoaringBitmap> positions,
+      List<String> sortColumns,
+      int threadCount) {
     Map<DataFile, RoaringBitmap> positionsByFile = new HashMap<>();
     for (int index = 0; index < inputs.size(); index++) {
       DataFile input = inputs.get(index);
@@ -83,16 +90,30 @@ public final class FileCopier {
       Iterator<DataFileReader> files =
           reader.openFiles(
               inputs, writer.getColumns(), file -> requireNonNull(positionsByFile.get(file)));
-      if (sortColumns.isEmpty()) {
-        transferBatches(files, writer::writeBatch);
+      if (threadCount == 1 || options.targetByteCount() < ParallelEncoder.ROUND_BYTE_COUNT) {
+        writeInOrder(files, writer.getColumns(), sortColumns, writer::writeBatch);
       } else {
-        try (ExternalSorter sorter =
-            new ExternalSorter(reader, writer.getColumns(), sortColumns, options)) {
-          transferBatches(files, sorter::addBatch);
-          sorter.writeSortedRows(writer::writeBatch);
+        try (ParallelEncoder encoder = new ParallelEncoder(writer, threadCount)) {
+          writeInOrder(files, writer.getColumns(), sortColumns, encoder::writeBatch);
+          encoder.flushRows();
         }
       }
       return new FileCopy(inputs, positions, writer.finishFiles(), !sortColumns.isEmpty());
+    }
+  }
+
+  private void writeInOrder(
+      Iterator<DataFileReader> files,
+      List<Field> columns,
+      List<String> sortColumns,
+      Consumer<RowBatch> sink) {
+    if (sortColumns.isEmpty()) {
+      transferBatches(files, sink);
+      return;
+    }
+    try (ExternalSorter sorter = new ExternalSorter(reader, columns, sortColumns, options)) {
+      transferBatches(files, sorter::addBatch);
+      sorter.writeSortedRows(sink);
     }
   }
 

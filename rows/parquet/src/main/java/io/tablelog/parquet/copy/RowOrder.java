@@ -8,10 +8,11 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 
 /** The ascending order of rows by scalar key columns, with nulls last. */
-final class RowOrder {
+public final class RowOrder {
   private final int[] keyIndexes;
 
-  RowOrder(int[] keyIndexes) {
+  /** Creates the order by the columns at {@code keyIndexes} of a batch. */
+  public RowOrder(int[] keyIndexes) {
     this.keyIndexes = keyIndexes;
   }
 
@@ -34,7 +35,7 @@ final class RowOrder {
    * Returns the row indexes in stable order. It sorts primitive prefixes of the first key, and
    * compares rows, at the cost of cache misses, only where those are equal.
    */
-  int[] sortRows(RowBatch batch) {
+  public int[] sortRows(RowBatch batch) {
     int indexBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(batch.getRowCount());
     long[] entries =
         computePrefixes(

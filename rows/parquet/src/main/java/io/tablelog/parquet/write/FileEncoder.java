@@ -6,6 +6,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.store.ScratchDirectory;
@@ -68,7 +69,7 @@ public final class FileEncoder {
 
   /** Writes the rows of {@code batch}, whose first columns are those of the schema. */
   public void writeBatch(RowBatch batch) throws IOException {
-    writeRows(batch, null, 0, batch.getRowCount());
+    writeRows(batch, null, 0, batch.getRowCount(), ColumnLoop.SEQUENTIAL);
   }
 
   /** Completes the file in the temporary directory. */
@@ -78,14 +79,15 @@ public final class FileEncoder {
   }
 
   /** Writes the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes. */
-  void writeRows(RowBatch batch, int @Nullable [] indexes, int start, int end) throws IOException {
+  void writeRows(RowBatch batch, int @Nullable [] indexes, int start, int end, ColumnLoop loop)
+      throws IOException {
     if (columns.isEmpty()) {
       Iterator<FileSchema.Leaf> leaves = schema.getLeaves().iterator();
       schema.getColumns().forEach(field -> columns.add(new ColumnEncoder(field, leaves)));
     }
-    for (int index = 0; index < columns.size(); index++) {
-      columns.get(index).writeValues(batch.getColumn(index), indexes, start, end);
-    }
+    loop.forEachColumn(
+        columns.size(),
+        index -> columns.get(index).writeValues(batch.getColumn(index), indexes, start, end));
     rowCount += end - start;
     groupRowCount += end - start;
     measureRowGroup();

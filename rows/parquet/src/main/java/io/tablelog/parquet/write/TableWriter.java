@@ -6,6 +6,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.store.ScratchDirectory;
@@ -52,6 +53,7 @@ public final class TableWriter implements AutoCloseable {
   private final Set<Partition> partitions = new HashSet<>();
   private final Deque<CompletableFuture<Void>> uploads = new ArrayDeque<>();
   private final List<DataFile> finishedFiles = new ArrayList<>();
+  private ColumnLoop columnLoop = ColumnLoop.SEQUENTIAL;
   private long bufferedByteCount;
   private long metadataByteCount;
 
@@ -71,6 +73,11 @@ public final class TableWriter implements AutoCloseable {
         new FileSchema(options.hasLineage() ? RowLineage.appendColumns(columns) : columns);
     this.splitter = new PartitionSplitter(definition);
     this.pendingRows = new RowBatch(schema.getColumns());
+  }
+
+  /** Lets {@code loop} encode the columns of each batch concurrently. */
+  public void setColumnLoop(ColumnLoop loop) {
+    columnLoop = loop;
   }
 
   /** Returns the table's columns, followed by those of {@link RowLineage} if they are written. */
@@ -175,7 +182,7 @@ public final class TableWriter implements AutoCloseable {
         countMemory(file, -1);
       }
       count = (int) Math.min(end - first, options.maxRowCount() - file.getRowCount());
-      file.writeRows(batch, indexes, first, first + count);
+      file.writeRows(batch, indexes, first, first + count, columnLoop);
       // Only encoding tells the size, which matters for a target below the size of the page
       // buffers.
       if (file.getBufferedByteCount() / MAX_EXPECTED_COMPRESSION_RATIO
