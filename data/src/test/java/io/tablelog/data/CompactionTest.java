@@ -8,6 +8,7 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
@@ -51,6 +52,29 @@ class CompactionTest extends WarehouseTest {
       assertThat(table.getSnapshot().scanFiles(Predicates.equal("id", id))).hasSize(1);
     }
     assertThat(queryRows("SELECT count(DISTINCT id) FROM t")).containsExactly(List.of(400_000L));
+  }
+
+  @Test
+  void keepsEveryFileSortedThroughMerge() throws Exception {
+    Table table = createTable("id int, rank int");
+    table.alterTable(SchemaChange.setProperty("sort-by", "rank"));
+    appendFile(
+        table,
+        writeParquet("a.parquet", "SELECT i::INT AS id, i::INT AS rank FROM range(9000) r(i)"));
+    Path source =
+        writeParquet(
+            "b.parquet",
+            "SELECT i::INT AS id, (i * 7919 % 9000)::INT AS rank FROM range(3000, 15000) r(i)");
+    engine
+        .mergeRows(table, RowSource.ofFiles(List.of(source)), List.of("id"))
+        .commitWithoutBatchId();
+
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(15_000);
+    for (DataFile file : listFiles(table)) {
+      assertThat(queryReference("SELECT rank FROM '" + table.getPhysicalLocation(file) + "'"))
+          .map(Integer::parseInt)
+          .isSorted();
+    }
   }
 
   @Test

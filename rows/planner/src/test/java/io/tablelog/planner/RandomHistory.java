@@ -3,6 +3,8 @@ package io.tablelog.planner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
@@ -33,6 +35,10 @@ final class RandomHistory implements AutoCloseable {
     random = new Random(new SplittableRandom(seed).nextLong());
     table = new TestTable(random.nextInt(4) > 0, random.nextInt(5) > 0);
     keyCount = 4 << random.nextInt(6);
+  }
+
+  void setSortColumn(String name) {
+    table.getTable().alterTable(SchemaChange.setProperty(TableProperties.SORT_BY, name));
   }
 
   /** Checks each statement against a serial execution, and returns their results. */

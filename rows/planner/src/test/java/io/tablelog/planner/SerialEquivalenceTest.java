@@ -22,6 +22,15 @@ class SerialEquivalenceTest {
   }
 
   @ParameterizedTest
+  @MethodSource("listSeeds")
+  void commitsTheResultOfASerialExecutionInSortedTable(long seed) {
+    try (RandomHistory history = new RandomHistory(seed)) {
+      history.setSortColumn("value");
+      assertThat(history.runStatements()).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
   void replaysASeed(long seed) {
     assertThat(runSeed(seed)).isEqualTo(runSeed(seed)).anyMatch(result -> result.roundCount() > 1);

@@ -1,20 +1,13 @@
 package io.tablelog.planner.task;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
-import io.tablelog.parquet.write.PartitionSplitter;
 import io.tablelog.parquet.write.TableWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Writes the updated or the inserted rows of one task, and records where each one goes. */
 final class RowOutput implements AutoCloseable {
@@ -25,22 +18,24 @@ final class RowOutput implements AutoCloseable {
   private static final int SIZE_CHECK_ROW_COUNT = 16;
 
   private final TableWriter writer;
-  private final PartitionSplitter splitter;
+  private final OutputWriter output;
   private final RowBatch batch;
   private final int columnCount;
   private final int[] batchOrigins = new int[RowBatch.TARGET_ROW_COUNT];
-
-  /** Each partition's rows, in the order of its files. */
-  private final Map<Partition, Deque<RowRun>> runs = new HashMap<>();
-
   private List<OutputSegment> segments = new ArrayList<>();
-
-  /** Consecutive rows of one partition, and the list that receives their segments. */
-  private record RowRun(RoaringBitmap origins, List<OutputSegment> segments) {}
 
   RowOutput(StatementPlan plan, boolean keepsRowIds) {
     writer = plan.createWriter(keepsRowIds);
-    splitter = new PartitionSplitter(plan.definition());
+    List<Field> sortColumns =
+        TableProperties.listColumns(plan.definition(), TableProperties.SORT_BY);
+    output =
+        sortColumns.isEmpty()
+            ? new SequentialWriter(writer, plan.definition())
+            : new SortingWriter(
+                writer,
+                plan.definition(),
+                sortColumns,
+                plan.engine().getWriterOptions().memoryByteCount());
     batch = new RowBatch(writer.getColumns());
     columnCount = plan.definition().getSchema().getFields().size();
   }
@@ -79,9 +74,7 @@ final class RowOutput implements AutoCloseable {
   /** Returns the files once the store has them. */
   List<DataFile> finishFiles() {
     flushBatch();
-    List<DataFile> files = writer.finishFiles();
-    files.forEach(this::recordSegments);
-    return files;
+    return output.finishFiles();
   }
 
   @Override
@@ -89,44 +82,10 @@ final class RowOutput implements AutoCloseable {
     writer.close();
   }
 
-  private void recordSegments(DataFile file) {
-    String path = file.getPhysicalPath();
-    Deque<RowRun> remaining = requireNonNull(runs.get(file.getPartition()));
-    int rowCount = Math.toIntExact(file.getPhysicalRowCount());
-    for (int position = 0; position < rowCount; ) {
-      RowRun run = remaining.element();
-      RoaringBitmap origins = run.origins().limit(rowCount - position);
-      run.segments().add(OutputSegment.ofConsecutiveRows(path, origins, position));
-      position += origins.getCardinality();
-      run.origins().andNot(origins);
-      if (run.origins().isEmpty()) {
-        remaining.remove();
-      }
-    }
-  }
-
   private void flushBatch() {
-    if (batch.getRowCount() == 0) {
-      return;
+    if (batch.getRowCount() > 0) {
+      output.writeBatch(batch, batchOrigins, segments);
+      batch.clearRows();
     }
-    splitter.splitBatch(
-        batch,
-        (partition, unused, indexes, start, end) -> {
-          RoaringBitmap origins = getCurrentRun(partition).origins();
-          for (int index = start; index < end; index++) {
-            origins.add(batchOrigins[indexes == null ? index : indexes[index]]);
-          }
-        });
-    writer.writeBatch(batch);
-    batch.clearRows();
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Each sequence of origins has its own list.
-  private RowRun getCurrentRun(Partition partition) {
-    Deque<RowRun> partitionRuns = runs.computeIfAbsent(partition, unused -> new ArrayDeque<>());
-    if (partitionRuns.isEmpty() || partitionRuns.getLast().segments() != segments) {
-      partitionRuns.add(new RowRun(new RoaringBitmap(), segments));
-    }
-    return partitionRuns.getLast();
   }
 }
