@@ -30,13 +30,6 @@ record Archive(Path directory) {
     runCommand(Map.of(), "cluster", "down", "--directory=" + runDirectory.resolve("cluster"));
   }
 
-  Process startCompaction(Deployment deployment) throws IOException {
-    return configureCommand(deployment.environment(), "compact", Deployment.TABLE, "--continuous")
-        .redirectErrorStream(true)
-        .redirectOutput(Path.of(deployment.directory(), "compaction.log").toFile())
-        .start();
-  }
-
   List<Commit> readHistory(Deployment deployment) throws IOException, InterruptedException {
     return runCommand(deployment.environment(), "history", Deployment.TABLE)
         .valueStream()

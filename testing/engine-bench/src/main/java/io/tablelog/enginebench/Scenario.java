@@ -87,10 +87,6 @@ record Scenario(
       for (WorkerProcess worker : workers) {
         worker.waitUntilReady();
       }
-      if (machines.isCoordinator() && !(format instanceof PeerFormat)) {
-        Process compaction = archive.startCompaction(deployment);
-        closer.register(() -> compaction.destroyForcibly().onExit().join());
-      }
       Instant start = machines.waitForAll("ready").plusSeconds(3);
       for (WorkerProcess worker : workers) {
         worker.startTasks(start, settings.duration());
