@@ -32,6 +32,7 @@
     <module>rows/planner</module>
     <module>data</module>
     <module>maintenance</module>
+    <module>server/iceberg</module>
     <module>server</module>
     <module>spark</module>
     <module>flink</module>
@@ -239,6 +240,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-data</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-iceberg</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -103,7 +103,7 @@ def start_trino(uri, log_directory):
 
 
 def start_spark(uri, log_directory):
-    """Defines the catalogs "manifests" and "planned", and "plain", which Tablelog does not serve."""
+    """Defines four catalogs on `uri`, and "plain", which Tablelog does not serve."""
     common = {
         "": "org.apache.iceberg.spark.SparkCatalog",
         ".cache-enabled": "false",
@@ -115,6 +115,8 @@ def start_spark(uri, log_directory):
     catalogs = {
         "manifests": rest,
         "planned": rest | {".scan-planning-mode": "server"},
+        "format3": rest | {".uri": f"{uri}-v3"},
+        "planned3": rest | {".uri": f"{uri}-v3", ".scan-planning-mode": "server"},
         "plain": common | {".type": "hadoop", ".warehouse": log_directory / "plain"},
     }
     options = [

@@ -24,21 +24,11 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-parquet</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.tablelog</groupId>
       <artifactId>tablelog-maintenance</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.iceberg</groupId>
-      <artifactId>iceberg-api</artifactId>
-      <version>${iceberg.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.iceberg</groupId>
-      <artifactId>iceberg-core</artifactId>
-      <version>${iceberg.version}</version>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-iceberg</artifactId>
     </dependency>
     <dependency>
       <groupId>org.eclipse.jetty</groupId>

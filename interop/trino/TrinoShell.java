@@ -40,16 +40,8 @@ public final class TrinoShell {
             .build();
     try (DistributedQueryRunner trino = DistributedQueryRunner.builder(session).setWorkerCount(0).build()) {
       trino.installPlugin(new IcebergPlugin());
-      trino.createCatalog(
-          "tablelog",
-          "iceberg",
-          Map.of(
-              "iceberg.catalog.type", "rest",
-              "iceberg.rest-catalog.uri", arguments[0],
-              "fs.s3.enabled", "true",
-              "s3.endpoint", System.getenv("AWS_ENDPOINT_URL"),
-              "s3.region", System.getenv("AWS_REGION"),
-              "s3.path-style-access", "true"));
+      trino.createCatalog("tablelog", "iceberg", createProperties(arguments[0]));
+      trino.createCatalog("format3", "iceberg", createProperties(arguments[0] + "-v3"));
       BufferedReader input =
           new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
       for (String sql = input.readLine(); sql != null; sql = input.readLine()) {
@@ -63,6 +55,16 @@ public final class TrinoShell {
         output.println(mapper.writeValueAsString(result));
       }
     }
+  }
+
+  private static Map<String, String> createProperties(String uri) {
+    return Map.of(
+        "iceberg.catalog.type", "rest",
+        "iceberg.rest-catalog.uri", uri,
+        "fs.s3.enabled", "true",
+        "s3.endpoint", System.getenv("AWS_ENDPOINT_URL"),
+        "s3.region", System.getenv("AWS_REGION"),
+        "s3.path-style-access", "true");
   }
 
   /** Replaces each row with the list of its fields. */

@@ -5,6 +5,7 @@ import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.iceberg.IcebergCatalog;
 import io.tablelog.maintenance.WorkerSupervisor;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
@@ -119,14 +120,7 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(standby::close);
     http.addDefaultEndpoint(
         "", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
-    IcebergEndpoint iceberg =
-        new IcebergEndpoint(
-            pool,
-            new RecordCommitter(pool, peers, settings.peerSecurity().token()),
-            gate,
-            scheduler);
-    closeSteps.addLast(iceberg::close);
-    iceberg.addRoutes(http);
+    startIcebergCatalog(peers, gate);
     http.startServing();
     rpc.startServing(gate, standby::followTable);
     superviseWorker(policy);
@@ -214,6 +208,17 @@ public final class TableServer implements AutoCloseable {
                 })
             ::close);
     return readiness;
+  }
+
+  private void startIcebergCatalog(Map<String, GrpcConnection> peers, RequestGate gate) {
+    RecordCommitter committer = new RecordCommitter(pool, peers, settings.peerSecurity().token());
+    IcebergCatalog catalog = new IcebergCatalog(address, pool, committer, scheduler);
+    closeSteps.addLast(catalog::close);
+    closeSteps.push(
+        PeriodicTask.startTask(scheduler, IcebergCatalog.UPDATE_INTERVAL, catalog::updateExports)
+            ::close);
+    new IcebergEndpoint(catalog, 2, pool, gate).addRoutes(http, IcebergEndpoint.PATH);
+    new IcebergEndpoint(catalog, 3, pool, gate).addRoutes(http, IcebergEndpoint.FORMAT_3_PATH);
   }
 
   private Map<String, GrpcConnection> connectPeers() {

@@ -87,6 +87,7 @@ final class HttpCall {
             Request.getPathInContext(request),
             pathParameters,
             Request.extractQueryParameters(request),
+            request.getHeaders().asImmutable(),
             body,
             caller,
             permit));

@@ -3,6 +3,7 @@ package io.tablelog.server.http;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.RequestContext;
 import java.util.Map;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.util.Fields;
 
 /**
@@ -17,6 +18,7 @@ public record HttpRequest(
     String path,
     Map<String, String> pathParameters,
     Fields queryParameters,
+    HttpFields headers,
     byte[] body,
     Caller caller,
     RequestContext context) {}

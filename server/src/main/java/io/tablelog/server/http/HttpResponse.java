@@ -7,15 +7,34 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.storage.StorageException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A complete response. */
-public record HttpResponse(int status, String contentType, byte[] body) {
+public record HttpResponse(int status, String contentType, byte[] body, Optional<String> etag) {
   private static final Logger LOG = LoggerFactory.getLogger(HttpResponse.class);
   private static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  public HttpResponse(int status, String contentType, byte[] body) {
+    this(status, contentType, body, Optional.empty());
+  }
+
+  /** Adds the quoted {@code entityTag}, and omits the body if {@code request} names that tag. */
+  public HttpResponse withEtag(String entityTag, HttpRequest request) {
+    boolean isUnchanged =
+        request.headers().getCSV(HttpHeader.IF_NONE_MATCH, true).stream()
+            .anyMatch(List.of(entityTag, "W/" + entityTag, "*")::contains);
+    return new HttpResponse(
+        isUnchanged ? 304 : status,
+        contentType,
+        isUnchanged ? new byte[0] : body,
+        Optional.of(entityTag));
+  }
 
   public static HttpResponse ofText(int status, String text) {
     return new HttpResponse(

@@ -32,6 +32,7 @@ final class ResponseWriter extends IteratingNestedCallback {
     HttpFields.Mutable headers = response.getHeaders();
     headers.put(HttpHeader.CONTENT_TYPE, result.contentType());
     headers.put(HttpHeader.CONTENT_LENGTH, result.body().length);
+    result.etag().ifPresent(etag -> headers.put(HttpHeader.ETAG, etag));
     headers.put(HttpHeader.CACHE_CONTROL, "no-store");
     headers.put("X-Content-Type-Options", "nosniff");
     headers.put("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");

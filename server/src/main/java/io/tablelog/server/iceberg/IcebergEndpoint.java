@@ -1,40 +1,42 @@
 package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.iceberg.metadata.CatalogNames.NAMESPACE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ImmutableTable;
 import io.tablelog.core.engine.EnginePool;
-import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
-import io.tablelog.core.state.TableState;
+import io.tablelog.iceberg.IcebergCatalog;
+import io.tablelog.iceberg.TableReference;
+import io.tablelog.iceberg.metadata.CatalogNames;
+import io.tablelog.iceberg.plan.ScanPlanner;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
-import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /** Routes the requests of the Iceberg REST protocol. All tables are in the namespace "default". */
-public final class IcebergEndpoint implements AutoCloseable {
+public final class IcebergEndpoint {
   /** The path of the catalog's URI. */
   public static final String PATH = "/iceberg";
 
-  private static final String NAMESPACE = "default";
+  /** The path of the catalog that has the same tables in Iceberg format 3. */
+  public static final String FORMAT_3_PATH = "/iceberg-v3";
+
   private static final String TABLE_TEMPLATE = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
   private static final List<String> ENDPOINTS =
       List.of(
@@ -47,7 +49,12 @@ public final class IcebergEndpoint implements AutoCloseable {
           "POST " + TABLE_TEMPLATE + "/plan",
           "POST " + TABLE_TEMPLATE + "/tasks",
           // Listed so that a client's write gets this catalog's explanation.
+          "POST /v1/{prefix}/namespaces",
+          "DELETE /v1/{prefix}/namespaces/{namespace}",
+          "POST /v1/{prefix}/namespaces/{namespace}/properties",
+          "POST /v1/{prefix}/namespaces/{namespace}/register",
           "POST /v1/{prefix}/namespaces/{namespace}/tables",
+          "POST /v1/{prefix}/tables/rename",
           "POST " + TABLE_TEMPLATE,
           "DELETE " + TABLE_TEMPLATE);
 
@@ -55,7 +62,7 @@ public final class IcebergEndpoint implements AutoCloseable {
   private static final Map<String, String> OVERRIDES =
       Map.of("rest-scan-planning-enabled", "false");
 
-  /** A listing is one page and a table has one snapshot, so the last four change no response. */
+  /** A listing is one page and a load has all snapshots, so the last four change no response. */
   private static final Set<String> QUERY_PARAMETERS =
       Set.of("warehouse", "parent", "pageToken", "pageSize", "snapshots", "referenced-by");
 
@@ -63,35 +70,34 @@ public final class IcebergEndpoint implements AutoCloseable {
   private static final HttpResponse NO_CONTENT = HttpResponse.ofText(204, "");
   private static final HttpResponse NOT_FOUND =
       HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
-  private static final HttpResponse READ_ONLY =
-      HttpResponse.ofError(
-          403,
-          "ForbiddenException",
-          "This catalog is read-only. Write with Tablelog's Java API, command line or connectors");
+  private static final Map<Class<?>, Integer> STATUSES_BY_EXCEPTION =
+      Map.of(
+          NoSuchTableException.class,
+          404,
+          NoSuchNamespaceException.class,
+          404,
+          AlreadyExistsException.class,
+          409);
 
+  private final IcebergCatalog catalog;
+  private final int icebergFormat;
   private final EnginePool pool;
   private final RequestGate gate;
-  private final LoadingCache<String, TableExporter> exporters;
-
-  private final ExportThreads threads = ExportThreads.createExecutor();
   private final ScanPlanner planner;
+  private final WriteRefusals writes;
 
   public IcebergEndpoint(
-      EnginePool pool, RecordCommitter committer, RequestGate gate, Scheduler scheduler) {
+      IcebergCatalog catalog, int icebergFormat, EnginePool pool, RequestGate gate) {
+    this.catalog = catalog;
+    this.icebergFormat = icebergFormat;
     this.pool = pool;
     this.gate = gate;
-    this.planner = new ScanPlanner(this::getPositionDeletes, threads, scheduler.getScanExecutor());
-    this.exporters =
-        CacheBuilder.newBuilder()
-            .expireAfterAccess(ExportLease.TIMEOUT)
-            .maximumSize(10_000)
-            .build(
-                CacheLoader.from(
-                    table -> new TableExporter(pool, committer, table, scheduler, threads)));
+    this.planner = catalog.createPlanner(icebergFormat);
+    this.writes = new WriteRefusals(this::isReadable);
   }
 
-  /** Serves the catalog on {@code listener}. */
-  public void addRoutes(HttpListener listener) {
+  /** Serves the catalog under {@code path} on {@code listener}. */
+  public void addRoutes(HttpListener listener, String path) {
     String namespace = "/v1/namespaces/{namespace}";
     String table = namespace + "/tables/{table}";
     HttpEndpoint acknowledgeRequest = request -> completedFuture(NO_CONTENT);
@@ -102,7 +108,7 @@ public final class IcebergEndpoint implements AutoCloseable {
         .put("GET", namespace, IcebergEndpoint::describeNamespace)
         .put("HEAD", namespace, acknowledgeRequest)
         .put("GET", namespace + "/tables", this::listTables)
-        .put("GET", table, request -> loadTable(getTable(request)))
+        .put("GET", table, this::loadTable)
         .put("HEAD", table, this::checkTable)
         .put("POST", table + "/plan", this::planScan)
         .put("POST", table + "/tasks", this::fetchTasks)
@@ -110,17 +116,19 @@ public final class IcebergEndpoint implements AutoCloseable {
         .put("DELETE", table + "/plan/{plan}", acknowledgeRequest)
         .put("POST", table + "/metrics", acknowledgeRequest)
         .put("POST", table + "/export", this::exportTable)
+        .put("POST", table, request -> writes.refuseChange(getTable(request), request))
+        .put("DELETE", table, request -> writes.refuseChange(getTable(request), request))
+        .put("POST", namespace + "/tables", writes::refuseTableCreation)
+        .put("POST", namespace + "/register", writes::refuseTableCreation)
+        .put("POST", namespace + "/properties", IcebergEndpoint::refuseRequest)
+        .put("POST", "/v1/namespaces", WriteRefusals::refuseNamespaceCreation)
+        .put("POST", "/v1/tables/rename", writes::refuseRename)
         .buildOrThrow()
         .columnMap()
         .forEach(
             (template, methods) ->
-                listener.addEndpoint(PATH + template, request -> serveRequest(request, methods)));
-    listener.addDefaultEndpoint(PATH, request -> serveRequest(request, Map.of()));
-  }
-
-  @Override
-  public void close() {
-    threads.close();
+                listener.addEndpoint(path + template, request -> serveRequest(request, methods)));
+    listener.addDefaultEndpoint(path, request -> serveRequest(request, Map.of()));
   }
 
   private CompletableFuture<HttpResponse> serveRequest(
@@ -129,11 +137,15 @@ public final class IcebergEndpoint implements AutoCloseable {
         endpointsByMethod.getOrDefault(request.method(), IcebergEndpoint::refuseRequest);
     return Futures.recoverFailure(
         Futures.callOperation(() -> checkAndHandleRequest(request, endpoint)),
-        NoSuchTableException.class,
-        missing ->
-            completedFuture(
-                HttpResponse.ofError(
-                    404, "NoSuchTableException", String.valueOf(missing.getMessage()))));
+        RuntimeException.class,
+        failure -> {
+          Integer status = STATUSES_BY_EXCEPTION.get(failure.getClass());
+          String type = failure.getClass().getSimpleName();
+          return status == null
+              ? CompletableFuture.failedFuture(failure)
+              : completedFuture(
+                  HttpResponse.ofError(status, type, String.valueOf(failure.getMessage())));
+        });
   }
 
   private CompletableFuture<HttpResponse> checkAndHandleRequest(
@@ -142,22 +154,16 @@ public final class IcebergEndpoint implements AutoCloseable {
     if (!request.method().equals("DELETE")) {
       checkParameters(request);
     }
-    String table = getTable(request);
+    String name = request.pathParameters().get("table");
     String namespace =
         request.pathParameters().getOrDefault("namespace", getParameter(request, "parent"));
-    if (!namespace.isEmpty() && !namespace.equals(NAMESPACE)) {
+    if (name != null) {
       // A client looks for a metadata table, such as default.T.files, only after a missing table.
-      return completedFuture(
-          HttpResponse.ofError(
-              404,
-              table.isEmpty() ? "NoSuchNamespaceException" : "NoSuchTableException",
-              "The only namespace is " + NAMESPACE));
-    }
-    if (!table.isEmpty()) {
-      if (!TableNames.isValid(table)) {
-        throw new NoSuchTableException("No table can have this name");
-      }
-      gate.checkAdmission(request.caller(), table, Right.READ);
+      CatalogNames.requireTable(
+          namespace, name, namespace.equals(NAMESPACE) && TableNames.isValid(getTable(request)));
+      gate.checkAdmission(request.caller(), getTable(request), Right.READ);
+    } else if (!namespace.isEmpty()) {
+      CatalogNames.requireNamespace(namespace);
     }
     return endpoint.handleRequest(request);
   }
@@ -181,23 +187,18 @@ public final class IcebergEndpoint implements AutoCloseable {
     return Strings.nullToEmpty(request.queryParameters().getValue(name));
   }
 
-  private static String getTable(HttpRequest request) {
-    return request.pathParameters().getOrDefault("table", "");
+  private static TableReference getReference(HttpRequest request) {
+    return TableReference.parseName(request.pathParameters().getOrDefault("table", ""));
   }
 
-  /**
-   * Confirms the head first, so the export includes every commit acknowledged before the request. A
-   * client therefore never sees an older version after a newer one, whichever servers it asks.
-   */
-  private CompletableFuture<HttpResponse> loadTable(String table) {
-    return pool.getEngine(table)
-        .confirmHead()
-        .thenCompose(
-            head -> {
-              TableExporter.requireTable(table, head.getHeader().hasDefinition());
-              return exporters.getUnchecked(table).exportHead(head);
-            })
-        .thenApply(export -> wrapJson(export.loadResponse()));
+  private static String getTable(HttpRequest request) {
+    return getReference(request).table();
+  }
+
+  private CompletableFuture<HttpResponse> loadTable(HttpRequest request) {
+    return catalog
+        .loadTable(getReference(request), icebergFormat, request.context())
+        .thenApply(response -> wrapJson(response.json()).withEtag(response.etag(), request));
   }
 
   private static CompletableFuture<HttpResponse> getConfiguration(HttpRequest request) {
@@ -234,17 +235,14 @@ public final class IcebergEndpoint implements AutoCloseable {
         .thenApply(IcebergEndpoint::wrapJson);
   }
 
-  private PositionDeletes getPositionDeletes(TableEngine engine) {
-    TableState state = engine.findState().orElseThrow();
-    return exporters.getUnchecked(engine.getName()).getPositionDeletes(state).join();
-  }
-
   private CompletableFuture<HttpResponse> exportTable(HttpRequest request) {
     String table = getTable(request);
     gate.checkAdmission(request.caller(), table, Right.ADMIN);
-    return CompletableFuture.supplyAsync(
-        () -> wrapJson(StandaloneExport.exportHead(pool.getEngine(table), threads.encoders())),
-        threads.updates());
+    checkArgument(
+        getReference(request).selector().isEmpty(), "A standalone export is always of the head");
+    return catalog
+        .exportTable(table, icebergFormat)
+        .thenApply(response -> wrapJson(response.json()));
   }
 
   private CompletableFuture<HttpResponse> listTables(HttpRequest request) {
@@ -264,11 +262,15 @@ public final class IcebergEndpoint implements AutoCloseable {
 
   private CompletableFuture<Optional<Map<String, Object>>> findIdentifier(
       String name, Caller caller) {
-    if (!TableNames.isValid(name) || !caller.hasRight(name, Right.READ)) {
-      return completedFuture(Optional.empty());
-    }
     Map<String, Object> identifier = Map.of("namespace", List.of(NAMESPACE), "name", name);
-    return hasTable(name).thenApply(exists -> exists ? Optional.of(identifier) : Optional.empty());
+    return isReadable(name, caller)
+        .thenApply(exists -> exists ? Optional.of(identifier) : Optional.empty());
+  }
+
+  private CompletableFuture<Boolean> isReadable(String name, Caller caller) {
+    return TableNames.isValid(name) && caller.hasRight(name, Right.READ)
+        ? hasTable(name)
+        : completedFuture(false);
   }
 
   private CompletableFuture<Boolean> hasTable(String table) {
@@ -279,7 +281,7 @@ public final class IcebergEndpoint implements AutoCloseable {
 
   private static CompletableFuture<HttpResponse> refuseRequest(HttpRequest request) {
     return completedFuture(
-        Set.of("GET", "HEAD").contains(request.method()) ? NOT_FOUND : READ_ONLY);
+        Set.of("GET", "HEAD").contains(request.method()) ? NOT_FOUND : WriteRefusals.READ_ONLY);
   }
 
   private static HttpResponse wrapJson(byte[] json) {

@@ -1,4 +1,4 @@
-/** A read-only Iceberg REST catalog, with exported manifests and scan planning. */
+/** Serves the Iceberg catalog over HTTP. */
 @NullMarked
 package io.tablelog.server.iceberg;
 

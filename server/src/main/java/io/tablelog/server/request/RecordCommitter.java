@@ -9,6 +9,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.iceberg.export.ExportCommitter;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Commits this server's own control records through the table's committer. A busy committer writes
  * log objects back to back, so another server that races with it can lose for minutes. Thread-safe.
  */
-public final class RecordCommitter {
+public final class RecordCommitter implements ExportCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(RecordCommitter.class);
   private static final long PEER_TIMEOUT_SECONDS = 5;
 
@@ -39,7 +40,10 @@ public final class RecordCommitter {
     this.token = token;
   }
 
-  /** Opens a lease that this server may later renew through a peer. */
+  /**
+   * The lease carries the token's fingerprint, so that this server may release it through a peer.
+   */
+  @Override
   public CompletableFuture<CommitResponse> openLease(
       String table, OpenLease.Builder lease, LeaseHolder.Kind kind) {
     return sendRequest(
@@ -50,7 +54,7 @@ public final class RecordCommitter {
             .build());
   }
 
-  /** Commits {@code record}, which may be applied twice if the committer does not answer. */
+  @Override
   public CompletableFuture<CommitResponse> commitRecord(String table, LogRecord.Builder record) {
     return sendRequest(CommitRequest.newBuilder().setTable(table).setRecord(record).build());
   }

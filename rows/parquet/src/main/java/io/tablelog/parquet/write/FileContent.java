@@ -59,6 +59,10 @@ final class FileContent {
     return temporaryFile;
   }
 
+  byte[] readBytes() throws IOException {
+    return temporaryFile == null ? concatenateParts() : Files.readAllBytes(spillBytes());
+  }
+
   /** Uploads the content, and then deletes the temporary file. */
   CompletableFuture<Void> uploadContent(ObjectStore store, String key) {
     if (temporaryFile != null || byteCount > MAX_SINGLE_REQUEST_BYTE_COUNT) {
@@ -66,12 +70,16 @@ final class FileContent {
     }
     // A file transfer outlasts a longer outage than a single request does.
     return Futures.recoverFailure(
-        store.putObject(key, Bytes.concat(bufferedParts.toArray(byte[][]::new))),
+        store.putObject(key, concatenateParts()),
         StorageException.class,
         failure ->
             failure.isRetryable()
                 ? uploadFile(store, key)
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  private byte[] concatenateParts() {
+    return Bytes.concat(bufferedParts.toArray(byte[][]::new));
   }
 
   private void discardContent() {

@@ -78,6 +78,11 @@ public final class FileEncoder {
     return content.spillBytes();
   }
 
+  /** Completes the file, and returns its bytes. */
+  public byte[] finishBytes() throws IOException {
+    return writeFooter().readBytes();
+  }
+
   /** Writes the rows at {@code indexes[start, end)}, or at {@code [start, end)} without indexes. */
   void writeRows(RowBatch batch, int @Nullable [] indexes, int start, int end, ColumnLoop loop)
       throws IOException {

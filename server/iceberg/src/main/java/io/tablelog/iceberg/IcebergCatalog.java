@@ -1,0 +1,137 @@
+package io.tablelog.iceberg;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.ExportReference;
+import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.TableState;
+import io.tablelog.iceberg.export.ExportCommitter;
+import io.tablelog.iceberg.export.ExportResources;
+import io.tablelog.iceberg.export.ExportThreads;
+import io.tablelog.iceberg.export.ExportedTable;
+import io.tablelog.iceberg.export.StandaloneExport;
+import io.tablelog.iceberg.export.TableExporter;
+import io.tablelog.iceberg.metadata.LoadResponse;
+import io.tablelog.iceberg.metadata.VectorConverter;
+import io.tablelog.iceberg.plan.ScanPlanner;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+
+/** One server's tables as Iceberg tables, in each Iceberg format. Thread-safe. */
+public final class IcebergCatalog implements AutoCloseable {
+  /** How often a server calls {@link #updateExports}. */
+  public static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
+
+  /** Servers keep a shared export current for this long after the table's last load. */
+  private static final Duration MAX_UNUSED_TIME = Duration.ofDays(7);
+
+  private static final Duration EXPORTER_IDLE_TIMEOUT = Duration.ofMinutes(80);
+  private static final int MAX_EXPORTER_COUNT = 10_000;
+
+  private record ExporterKey(ExportedTable table, boolean isShared) {}
+
+  private final ExportResources resources;
+  private final LoadingCache<ExporterKey, TableExporter> exporters =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(EXPORTER_IDLE_TIMEOUT)
+          .maximumSize(MAX_EXPORTER_COUNT)
+          .build(CacheLoader.from(key -> new TableExporter(key.table(), key.isShared())));
+
+  public IcebergCatalog(
+      String serverAddress, EnginePool pool, ExportCommitter committer, Scheduler scheduler) {
+    ExportThreads threads = ExportThreads.createPools();
+    resources =
+        new ExportResources(
+            serverAddress,
+            pool,
+            committer,
+            scheduler,
+            threads,
+            new VectorConverter(threads.encoders()));
+  }
+
+  /**
+   * Confirms the head first. What a load returns follows from the log up to there, so a client
+   * never sees an older version after a newer one, whichever servers it asks.
+   */
+  public CompletableFuture<LoadResponse> loadTable(
+      TableReference reference, int icebergFormat, RequestContext context) {
+    ExportedTable table = new ExportedTable(resources, reference.table(), icebergFormat);
+    TableEngine engine = resources.pool().getEngine(reference.table());
+    if (reference.selector().isEmpty()) {
+      return engine
+          .confirmHead()
+          .thenCompose(head -> getExporter(table, head).loadHead(head, context));
+    }
+    return engine
+        .readSnapshot(reference.selector().get(), context)
+        .thenCompose(
+            selected ->
+                engine
+                    .confirmHead()
+                    .thenCompose(head -> loadVersion(table, head, selected.getVersion(), context)));
+  }
+
+  /** Writes a {@link StandaloneExport}. */
+  public CompletableFuture<LoadResponse> exportTable(String name, int icebergFormat) {
+    return CompletableFuture.supplyAsync(
+        () -> StandaloneExport.exportHead(new ExportedTable(resources, name, icebergFormat)),
+        resources.threads().requests());
+  }
+
+  public ScanPlanner createPlanner(int icebergFormat) {
+    return new ScanPlanner(resources, icebergFormat);
+  }
+
+  /** Starts the publications that are due for the tables to which this server commits. */
+  public void updateExports() {
+    for (TableEngine engine : resources.pool().listEngines()) {
+      engine
+          .findState()
+          .filter(resources::isPreferredPublisher)
+          .ifPresent(head -> updateTable(engine.getName(), head));
+    }
+  }
+
+  @Override
+  public void close() {
+    resources.threads().close();
+  }
+
+  private void updateTable(String name, TableState head) {
+    Instant lastLoadTime = Instant.ofEpochMilli(head.getHeader().getExportLeaseTimestampMs());
+    if (lastLoadTime.plus(MAX_UNUSED_TIME).isBefore(resources.scheduler().getWallTime())) {
+      return;
+    }
+    for (ExportReference export : head.getHeader().getExportsList()) {
+      if (export.hasRoot()) {
+        getExporter(new ExportedTable(resources, name, export.getIcebergFormat()), head)
+            .publishIfDue(head);
+      }
+    }
+  }
+
+  private CompletableFuture<LoadResponse> loadVersion(
+      ExportedTable table, TableState head, long version, RequestContext context) {
+    if (version < head.getHeader().getIncarnation()) {
+      throw new ServiceException(
+          ServiceException.Code.VERSION_UNAVAILABLE,
+          "version=%d is not available; table %s was created in version %d"
+              .formatted(version, table.name(), head.getHeader().getIncarnation()));
+    }
+    return getExporter(table, head).loadVersion(head, version, context);
+  }
+
+  private TableExporter getExporter(ExportedTable table, TableState head) {
+    table.checkState(head);
+    return exporters.getUnchecked(
+        new ExporterKey(table, TableFormats.getVersion(head.getHeader().getFormat()) >= 2));
+  }
+}

@@ -1,0 +1,143 @@
+package io.tablelog.iceberg.export;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.ExportSegment;
+import io.tablelog.core.format.ExportSnapshot;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.schema.StatisticsPolicy;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.iceberg.metadata.ExportFiles;
+import io.tablelog.iceberg.metadata.IcebergLayout;
+import io.tablelog.iceberg.metadata.ManifestEncoder;
+import io.tablelog.iceberg.metadata.SnapshotHistory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Writes the manifests and the manifest list of one version. Blocks, but not for the writes. */
+final class ExportBuilder {
+  /** Encoding statistics takes most of a full export's time: about a second for each million. */
+  private static final long MAX_STATISTICS_COUNT = 4_000_000;
+
+  private static final int MIN_STATISTICS_COLUMN_COUNT = 4;
+
+  private final ExportedTable table;
+  private final TableHeader header;
+  private final SnapshotHistory history;
+  private final ExportFiles output;
+  private final IcebergLayout layout;
+  private final StatisticsSelection statistics;
+  private final SegmentWriter recentWriter;
+  private final SegmentRewriter rewriter;
+
+  /** Prepares an export of {@code version}, which keeps the older snapshots of {@code history}. */
+  ExportBuilder(ExportedTable table, long version, SnapshotHistory history, ExportFiles output) {
+    this.table = table;
+    this.header = table.readHeader(version);
+    this.history = history.retainVersions(table.getRetainedVersion(), version - 1);
+    this.output = output;
+    this.layout = table.createLayout(header.getDefinition());
+    this.statistics = selectStatistics(layout.getDefinition(), header.getFileCount());
+    ExportResources resources = table.resources();
+    ManifestEncoder encoder = new ManifestEncoder(layout, version, output);
+    this.recentWriter = new SegmentWriter(encoder, resources.vectors(), Runnable::run);
+    SegmentWriter writer =
+        new SegmentWriter(encoder, resources.vectors(), resources.threads().encoders());
+    this.rewriter = new SegmentRewriter(table, header, statistics, writer);
+  }
+
+  /**
+   * The readers' filters are unknown, so manifests get as many columns as the table's size allows.
+   */
+  static StatisticsSelection selectStatistics(TableDefinition definition, long fileCount) {
+    long columnCount =
+        Math.max(MIN_STATISTICS_COLUMN_COUNT, MAX_STATISTICS_COUNT / Math.max(fileCount, 1));
+    return columnCount >= definition.getSchema().getFields().size()
+        ? StatisticsSelection.ALL
+        : StatisticsSelection.of(StatisticsPolicy.listFieldIds(definition, columnCount));
+  }
+
+  /** Writes every manifest. */
+  Export exportAll() {
+    return finishExport(rewriter.writeAll(), List.of(), ExportSegment.getDefaultInstance());
+  }
+
+  /**
+   * Rewrites the segments of {@code other}, an export of any version, that differ from this
+   * version. The result has no recent files.
+   */
+  Export mergeChanges(Export other) {
+    if (!layout.canReuseManifestsOf(other.layout()) || other.segments().isEmpty()) {
+      return exportAll();
+    }
+    long afterVersion = Math.min(other.getVersion(), header.getVersion());
+    long throughVersion = Math.max(other.getVersion(), header.getVersion());
+    List<Entry> entries = table.readEntries(afterVersion, throughVersion);
+    BitSet changedIndexes = new BitSet();
+    if (ExportedTable.isReplayable(entries, throughVersion - afterVersion)) {
+      Consumer<DataFile> markSegment = file -> changedIndexes.set(other.findSegment(file));
+      other.recentFiles().forEach(markSegment);
+      for (Entry entry : entries) {
+        table.loadFiles(entry.getData().getRemoved()).forEach(markSegment);
+        table.loadFiles(entry.getData().getAdded()).forEach(markSegment);
+      }
+    } else {
+      changedIndexes.set(0, other.segments().size());
+    }
+    List<ExportSegment> segments = rewriter.rewriteSegments(other.segments(), changedIndexes, true);
+    return finishExport(segments, List.of(), ExportSegment.getDefaultInstance());
+  }
+
+  /**
+   * Applies the {@code entries} since {@code previous}. Only a segment that loses a file is
+   * rewritten, and added files become recent files.
+   */
+  Export appendChanges(Export previous, List<Entry> entries) {
+    if (!layout.canReuseManifestsOf(previous.layout())) {
+      return exportAll();
+    }
+    Set<DataFile> recentFiles = new TreeSet<>(previous.recentFiles());
+    BitSet changedIndexes = new BitSet();
+    for (Entry entry : entries) {
+      for (DataFile removed : table.loadFiles(entry.getData().getRemoved())) {
+        if (!recentFiles.remove(removed)) {
+          changedIndexes.set(previous.findSegment(removed));
+        }
+      }
+      table
+          .loadFiles(entry.getData().getAdded())
+          .forEach(file -> recentFiles.add(statistics.projectFile(file)));
+    }
+    recentFiles.removeIf(
+        file -> !changedIndexes.isEmpty() && changedIndexes.get(previous.findSegment(file)));
+    List<ExportSegment> segments =
+        rewriter.rewriteSegments(previous.segments(), changedIndexes, false);
+    // The copy keeps the decoded entries, which the files are views of, from staying in memory.
+    return finishExport(segments, FileList.of(recentFiles), previous.recentManifests());
+  }
+
+  private Export finishExport(
+      List<ExportSegment> segments, List<DataFile> recentFiles, ExportSegment reusableManifests) {
+    ExportSegment recentManifests = recentWriter.writeSegment(recentFiles, reusableManifests);
+    List<ExportSegment> allManifests = new ArrayList<>(segments);
+    allManifests.add(recentManifests);
+    ExportSnapshot snapshot = SnapshotHistory.writeSnapshot(header, layout, allManifests, output);
+    SnapshotHistory nextHistory = history.addSnapshot(snapshot, layout, table::readTimestampMs);
+    Export export = new Export(layout, segments, recentFiles, recentManifests, nextHistory);
+    checkState(
+        export.getFileCount() == header.getFileCount(),
+        "The export of version=%s has %s files, expected %s",
+        header.getVersion(),
+        export.getFileCount(),
+        header.getFileCount());
+    return export;
+  }
+}

@@ -1,0 +1,135 @@
+package io.tablelog.iceberg.export;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.TableState;
+import io.tablelog.iceberg.metadata.CatalogNames;
+import io.tablelog.iceberg.metadata.ExportFiles;
+import io.tablelog.iceberg.metadata.IcebergLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One table in one Iceberg format, and the reads that its exports need. The reads block. */
+public record ExportedTable(ExportResources resources, String name, int icebergFormat) {
+  /** Beyond either limit, comparing every segment with the index is cheaper than a replay. */
+  private static final int MAX_REPLAYED_ENTRY_COUNT = 10_000;
+
+  private static final int MAX_REPLAYED_FILE_COUNT = 500_000;
+
+  static long countChangedFiles(Entry entry) {
+    DataChange change = entry.getData();
+    return change.getAdded().getFileCount() + change.getRemoved().getFileCount();
+  }
+
+  static long countChangedFiles(List<Entry> entries) {
+    return entries.stream().mapToLong(ExportedTable::countChangedFiles).sum();
+  }
+
+  /** Throws unless the table in {@code head} exists and can have this Iceberg format. */
+  public void checkState(TableState head) {
+    CatalogNames.requireTable(CatalogNames.NAMESPACE, name, head.getHeader().hasDefinition());
+    if (icebergFormat > 2) {
+      TableFormats.requireVersion2(head.getHeader().getFormat(), name, "Iceberg format 3");
+    }
+  }
+
+  TableState confirmHead() {
+    TableState head = getEngine().confirmHead().join();
+    checkState(head);
+    return head;
+  }
+
+  /** Returns the oldest retained version that this server knows of. */
+  long getRetainedVersion() {
+    return getEngine()
+        .findState()
+        .orElseGet(this::confirmHead)
+        .getHeader()
+        .getRetention()
+        .getVersion();
+  }
+
+  TableEngine getEngine() {
+    return resources.pool().getEngine(name);
+  }
+
+  IcebergLayout createLayout(TableDefinitionProto definition) {
+    return new IcebergLayout(
+        TableDefinition.fromProto(definition), getEngine().getStore(), icebergFormat);
+  }
+
+  ExportFiles createOutput(String keyPrefix) {
+    return new ExportFiles(getEngine().getStore(), keyPrefix, resources.scheduler());
+  }
+
+  long getNanoTime() {
+    return resources.scheduler().getNanoTime();
+  }
+
+  boolean hasElapsed(long startNanos, Duration duration) {
+    return getNanoTime() - startNanos >= duration.toNanos();
+  }
+
+  TableHeader readHeader(long version) {
+    return getEngine().runAtVersion(version, state -> completedFuture(state.header())).join();
+  }
+
+  long readTimestampMs(long version) {
+    return readPage(version - 1, version).get(0).getTimestampMs();
+  }
+
+  /**
+   * Returns the entries of a range of versions, or only the first ones if a replay is too costly.
+   * Returns none after an expired version, whose entries may be redacted.
+   */
+  List<Entry> readEntries(long afterVersion, long throughVersion) {
+    List<Entry> entries = new ArrayList<>();
+    long entryCount = throughVersion - afterVersion;
+    if (entryCount > MAX_REPLAYED_ENTRY_COUNT || afterVersion < getRetainedVersion()) {
+      return entries;
+    }
+    long fileCount = 0;
+    while (entries.size() < entryCount) {
+      for (TimestampedEntry entry : readPage(afterVersion + entries.size(), throughVersion)) {
+        if (fileCount > MAX_REPLAYED_FILE_COUNT) {
+          return entries;
+        }
+        entries.add(entry.getEntry());
+        fileCount += countChangedFiles(entry.getEntry());
+      }
+    }
+    return entries;
+  }
+
+  /** Returns whether a result of {@link #readEntries} has {@code entryCount} entries to replay. */
+  static boolean isReplayable(List<Entry> entries, long entryCount) {
+    return entries.size() == entryCount && countChangedFiles(entries) <= MAX_REPLAYED_FILE_COUNT;
+  }
+
+  Iterable<DataFile> loadFiles(FileSet files) {
+    return Iterables.concat(FileSets.loadFiles(files, getEngine().getParts(), part -> true).join());
+  }
+
+  private List<TimestampedEntry> readPage(long afterVersion, long throughVersion) {
+    ChangesRequest request =
+        ChangesRequest.newBuilder()
+            .setAfterVersion(afterVersion)
+            .setThroughVersion(throughVersion)
+            .build();
+    return getEngine().readChanges(request).join().getEntriesList();
+  }
+}

@@ -1,0 +1,198 @@
+package io.tablelog.iceberg.export;
+
+import com.google.protobuf.ByteString;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.ExportSegment;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.index.FilePage;
+import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+
+/**
+ * Brings segments to one version, by reading their key ranges from that version's file index. The
+ * index is sorted by partition, so a segment holds all files of a few adjacent partitions. Blocks.
+ */
+final class SegmentRewriter {
+  private static final int MIN_TARGET_FILE_COUNT = 500;
+
+  /** A partition with more files than this many targets is split. */
+  private static final int MAX_SIZE_RATIO = 4;
+
+  private static final int CONCURRENCY = 32;
+  private static final int ESTIMATED_FILE_BYTE_COUNT = 128;
+  private static final int MAX_PAGE_BYTE_COUNT = 2 << 20;
+
+  /**
+   * The keys from {@code firstKey} up to {@code endKey}, or all later ones if that is empty.
+   *
+   * @param previous the segment whose manifests may be reused
+   */
+  private record KeyRange(ByteString firstKey, ByteString endKey, ExportSegment previous) {}
+
+  private final ExportedTable table;
+  private final long version;
+  private final StatisticsSelection statistics;
+  private final SegmentWriter writer;
+  private final Executor scanners;
+  private final int targetFileCount;
+
+  SegmentRewriter(
+      ExportedTable table,
+      TableHeader header,
+      StatisticsSelection statistics,
+      SegmentWriter writer) {
+    this.table = table;
+    this.version = header.getVersion();
+    this.statistics = statistics;
+    this.writer = writer;
+    this.scanners = table.resources().threads().scanners();
+    this.targetFileCount = computeTargetFileCount(header.getFileCount());
+  }
+
+  /** A reader of one partition parses the manifest list and one segment. This minimizes the sum. */
+  static int computeTargetFileCount(long tableFileCount) {
+    return Math.max(MIN_TARGET_FILE_COUNT, (int) Math.sqrt((double) tableFileCount));
+  }
+
+  List<ExportSegment> writeAll() {
+    return writeRange(
+        new KeyRange(ByteString.EMPTY, ByteString.EMPTY, ExportSegment.getDefaultInstance()));
+  }
+
+  /**
+   * Replaces each of the segments at {@code changedIndexes} by any number of new ones.
+   *
+   * @param joinsSegments whether to also replace adjacent small segments by one
+   */
+  List<ExportSegment> rewriteSegments(
+      List<ExportSegment> segments, BitSet changedIndexes, boolean joinsSegments) {
+    List<List<ExportSegment>> results = new ArrayList<>();
+    List<Runnable> rewrites = new ArrayList<>();
+    for (int start = 0, end; start < segments.size(); start = end) {
+      end = joinsSegments ? findEndOfJoin(segments, start) : start + 1;
+      int resultIndex = results.size();
+      results.add(segments.subList(start, end));
+      if (changedIndexes.get(start) || end > start + 1) {
+        KeyRange range = getRange(segments, start, end);
+        rewrites.add(() -> results.set(resultIndex, updateRange(range)));
+      }
+    }
+    Futures.mapConcurrently(
+            rewrites, CONCURRENCY, task -> CompletableFuture.runAsync(task, scanners))
+        .join();
+    return results.stream().flatMap(List::stream).toList();
+  }
+
+  private int findEndOfJoin(List<ExportSegment> segments, int start) {
+    int end = start;
+    for (long fileCount = 0; end < segments.size(); end++) {
+      fileCount += segments.get(end).getData().getFileCount();
+      if (fileCount > targetFileCount) {
+        break;
+      }
+    }
+    return Math.max(end, start + 1);
+  }
+
+  private static KeyRange getRange(List<ExportSegment> segments, int start, int end) {
+    return new KeyRange(
+        start == 0 ? ByteString.EMPTY : segments.get(start).getFirstKey(),
+        end == segments.size() ? ByteString.EMPTY : segments.get(end).getFirstKey(),
+        segments.get(start));
+  }
+
+  /** Reads the range without statistics first, which suffices if at most its vectors changed. */
+  private List<ExportSegment> updateRange(KeyRange range) {
+    ExportSegment previous = range.previous();
+    List<DataFile> files = new ArrayList<>();
+    scanRange(
+        range,
+        StatisticsSelection.NONE,
+        page -> {
+          files.addAll(page);
+          return files.size() <= previous.getData().getFileCount();
+        });
+    return SegmentWriter.hasDataFiles(previous.getData(), files)
+        ? List.of(writer.writeSegment(files, previous))
+        : writeRange(range);
+  }
+
+  private List<ExportSegment> writeRange(KeyRange range) {
+    List<CompletableFuture<ExportSegment>> segments = new ArrayList<>();
+    List<DataFile> buffer = new ArrayList<>();
+    scanRange(
+        range,
+        statistics,
+        page -> {
+          buffer.addAll(page);
+          for (int count = findSplitIndex(buffer); count > 0; count = findSplitIndex(buffer)) {
+            moveToSegment(buffer.subList(0, count), range, segments);
+          }
+          return true;
+        });
+    if (!buffer.isEmpty()) {
+      moveToSegment(buffer, range, segments);
+    }
+    return Futures.collectResults(segments).join();
+  }
+
+  /** Returns the size of the first segment in {@code files}, or 0 if too few would remain. */
+  private int findSplitIndex(List<DataFile> files) {
+    for (int index = targetFileCount; index <= files.size() - targetFileCount / 2; index++) {
+      if (index == MAX_SIZE_RATIO * targetFileCount
+          || !files.get(index).isInPartition(files.get(index - 1).getPartition())) {
+        return index;
+      }
+    }
+    return 0;
+  }
+
+  private void moveToSegment(
+      List<DataFile> buffer, KeyRange range, List<CompletableFuture<ExportSegment>> segments) {
+    List<DataFile> files = List.copyOf(buffer);
+    buffer.clear();
+    if (segments.size() >= CONCURRENCY) {
+      segments.get(segments.size() - CONCURRENCY).join();
+    }
+    segments.add(
+        CompletableFuture.supplyAsync(
+            () -> writer.writeSegment(files, range.previous()), scanners));
+  }
+
+  /** Passes pages of growing size to {@code visitor}, for as long as it returns true. */
+  private void scanRange(
+      KeyRange range, StatisticsSelection selection, Predicate<List<DataFile>> visitor) {
+    byte[] endKey = range.endKey().toByteArray();
+    ByteString token = range.firstKey();
+    for (int byteCount = targetFileCount * ESTIMATED_FILE_BYTE_COUNT;
+        ;
+        byteCount = Math.min(2 * byteCount, MAX_PAGE_BYTE_COUNT)) {
+      FilePage page = readPage(selection, token, byteCount);
+      List<DataFile> files =
+          page.files().stream()
+              .takeWhile(file -> endKey.length == 0 || file.compareToKey(endKey) < 0)
+              .toList();
+      token = page.resumeToken();
+      if (!visitor.test(files) || token.isEmpty() || files.size() < page.files().size()) {
+        return;
+      }
+    }
+  }
+
+  private FilePage readPage(StatisticsSelection selection, ByteString token, int byteCount) {
+    return table
+        .getEngine()
+        .runAtVersion(
+            version,
+            state ->
+                state.files().scanFiles(BoundPredicate.ALWAYS_TRUE, selection, token, byteCount))
+        .join();
+  }
+}

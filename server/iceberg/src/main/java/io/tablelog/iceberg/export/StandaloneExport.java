@@ -1,0 +1,41 @@
+package io.tablelog.iceberg.export;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.schema.TableProperties;
+import io.tablelog.iceberg.metadata.ExportFiles;
+import io.tablelog.iceberg.metadata.LoadResponse;
+import io.tablelog.iceberg.metadata.MetadataEncoder;
+import io.tablelog.iceberg.metadata.SnapshotHistory;
+import java.time.Duration;
+
+/** An export for registration in another catalog, of which cleanup deletes no object. */
+public final class StandaloneExport {
+  /** The root of the Iceberg table below the table's. Cleanup does not list it. */
+  private static final String PREFIX = "iceberg/";
+
+  private static final Duration MIN_RETENTION = Duration.ofDays(36_500);
+
+  private StandaloneExport() {}
+
+  /** Exports the head. Blocks. */
+  public static LoadResponse exportHead(ExportedTable table) {
+    TableHeader header = table.confirmHead().getHeader();
+    Duration retention =
+        TableProperties.findRetention(header.getDefinition()).orElse(Duration.ZERO);
+    checkArgument(
+        retention.compareTo(MIN_RETENTION) >= 0,
+        "Cleanup could delete the exported data files of table %s; first set its property retention=%sd",
+        table.name(),
+        MIN_RETENTION.toDays());
+    ExportFiles output = table.createOutput(PREFIX + "metadata/");
+    Export export =
+        new ExportBuilder(table, header.getVersion(), SnapshotHistory.EMPTY, output).exportAll();
+    LoadResponse response =
+        new MetadataEncoder(export.layout(), header, export.history())
+            .writeWritableTable(PREFIX, output);
+    output.awaitWrites().join();
+    return response;
+  }
+}

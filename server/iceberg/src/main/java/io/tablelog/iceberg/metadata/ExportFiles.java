@@ -1,0 +1,42 @@
+package io.tablelog.iceberg.metadata;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.storage.ObjectStore;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+
+/** Writes the objects of one export concurrently, under one key prefix. Thread-safe. */
+public final class ExportFiles {
+  private static final int MAX_PENDING_WRITE_COUNT = 64;
+
+  private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_COUNT);
+  private final Queue<CompletableFuture<Void>> writes = new ConcurrentLinkedQueue<>();
+  private final ObjectStore store;
+  private final String keyPrefix;
+  private final Scheduler scheduler;
+
+  public ExportFiles(ObjectStore tableStore, String keyPrefix, Scheduler scheduler) {
+    this.store = tableStore;
+    this.keyPrefix = keyPrefix;
+    this.scheduler = scheduler;
+  }
+
+  /** Starts a write, and returns its new key. Blocks while too many writes are pending. */
+  public String startWrite(String suffix, byte[] bytes) {
+    String key = keyPrefix + scheduler.createUniqueId() + suffix;
+    writePermits.acquireUninterruptibly();
+    writes.add(
+        Futures.callOperation(() -> store.putObject(key, bytes))
+            .whenComplete((result, failure) -> writePermits.release()));
+    return key;
+  }
+
+  /** Returns a future that completes when all writes that have started are stored. */
+  public CompletableFuture<?> awaitWrites() {
+    return Futures.collectResults(List.copyOf(writes));
+  }
+}

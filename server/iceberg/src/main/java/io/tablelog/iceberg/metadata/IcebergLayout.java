@@ -1,0 +1,326 @@
+package io.tablelog.iceberg.metadata;
+
+import static io.tablelog.core.schema.Schema.ROOT_ID;
+
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.RetiredNameProto;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PortableNames;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.storage.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+
+/** One table definition in Iceberg's terms, with the same field ids. Immutable. */
+public final class IcebergLayout {
+  private final TableDefinition definition;
+  private final ObjectStore store;
+  private final int format;
+  private final Schema schema;
+  private final PartitionSpec spec;
+
+  /** {@code format} is the version of Iceberg's format. */
+  public IcebergLayout(TableDefinition definition, ObjectStore tableStore, int format) {
+    PortableNames.checkDistinctPaths(definition.getSchema());
+    this.definition = definition;
+    this.store = tableStore;
+    this.format = format;
+    this.schema = new Schema(convertFields(definition.getSchema().getFields()));
+    PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
+    definition.getPartitionFields().forEach(field -> builder.identity(field.name()));
+    this.spec = builder.build();
+  }
+
+  public TableDefinition getDefinition() {
+    return definition;
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public PartitionSpec getSpec() {
+    return spec;
+  }
+
+  int getFormat() {
+    return format;
+  }
+
+  boolean hasRowIds() {
+    return format >= 3;
+  }
+
+  boolean hasDeletionVectors() {
+    return format >= 3;
+  }
+
+  ObjectStore getStore() {
+    return store;
+  }
+
+  String getSchemaJson() {
+    return SchemaParser.toJson(schema);
+  }
+
+  /** A manifest stores the partition columns' names, and bounds in their columns' encodings. */
+  public boolean canReuseManifestsOf(IcebergLayout previous) {
+    return definition.getPartitionFields().equals(previous.definition.getPartitionFields())
+        && previous.schema.columns().stream()
+            .filter(column -> column.type().isPrimitiveType())
+            .allMatch(
+                column -> {
+                  Type type = schema.findType(column.fieldId());
+                  return type == null || type.equals(column.type());
+                });
+  }
+
+  /** Returns the Iceberg table's properties. */
+  Map<String, String> createProperties(boolean hasImports) {
+    Map<String, String> properties = new HashMap<>();
+    // Readers find the columns of imported files, which have no field ids, by this mapping.
+    properties.put(
+        TableProperties.DEFAULT_NAME_MAPPING,
+        NameMappingParser.toJson(
+            NameMapping.of(mapFields(ROOT_ID, definition.getSchema().getFields()))));
+    // If the export is registered in another catalog, that one must not delete data files.
+    properties.put(TableProperties.GC_ENABLED, "false");
+    // Spark's vectorized reader takes an imported file's milliseconds for microseconds.
+    if (hasImports
+        && TypeUtil.find(schema, type -> type.typeId() == Type.TypeID.TIMESTAMP) != null) {
+      properties.put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
+    }
+    return properties;
+  }
+
+  /** Returns the absolute location of {@code file}. An imported file's path already is one. */
+  String getLocation(DataFile file) {
+    String path = file.getPhysicalPath();
+    return path.startsWith(Upload.DATA_PREFIX) ? store.getLocation(path) : path;
+  }
+
+  /** Returns the absolute location of one of the table's keys. */
+  public String getLocation(String key) {
+    return store.getLocation(key);
+  }
+
+  /** Returns the partition columns in which an imported one of {@code files} is null. */
+  Set<Integer> listImportedNullIds(List<DataFile> files) {
+    Set<Integer> nullIds = new TreeSet<>();
+    List<Integer> fieldIds = definition.getPartitionFieldIds();
+    for (DataFile file : files) {
+      Partition partition = file.getPartition();
+      for (int index = 0; index < fieldIds.size(); index++) {
+        if (partition.getValue(index) == null && file.findUpload() == null) {
+          nullIds.add(fieldIds.get(index));
+        }
+      }
+    }
+    return nullIds;
+  }
+
+  /** Returns a converter for one thread. It reuses its builders, which are expensive to create. */
+  public Function<DataFile, org.apache.iceberg.DataFile> createFileConverter() {
+    DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
+    Function<DataFile, StructLike> partitions = createPartitionConverter();
+    return file -> {
+      if (hasRowIds()) {
+        builder.withFirstRowId(
+            file.hasLineage() ? file.getAttributes().firstRowId().getAsLong() : null);
+      }
+      return builder
+          .withPartition(partitions.apply(file))
+          .withPath(getLocation(file))
+          .withFileSizeInBytes(file.getByteCount())
+          .withMetrics(convertStatistics(file, file.getPartition()))
+          .build();
+    };
+  }
+
+  /** Returns a converter for one thread. Each call overwrites the result of the one before. */
+  Function<DataFile, StructLike> createPartitionConverter() {
+    PartitionData partition = new PartitionData(spec.partitionType());
+    List<Field> fields = definition.getPartitionFields();
+    return file -> {
+      Partition values = file.getPartition();
+      for (int index = 0; index < fields.size(); index++) {
+        Value value = values.getValue(index);
+        partition.set(index, value == null ? null : convertValue(fields.get(index), value));
+      }
+      return partition;
+    };
+  }
+
+  private Metrics convertStatistics(DataFile file, Partition partition) {
+    Map<Integer, Long> valueCounts = new HashMap<>();
+    Map<Integer, Long> nullCounts = new HashMap<>();
+    Map<Integer, Long> nanCounts = new HashMap<>();
+    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
+    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
+    for (ColumnStatistics column : file.getStatistics()) {
+      Field field = definition.getSchema().findField(column.fieldId()).orElse(null);
+      if (field == null || definition.getSchema().getParentId(field.id()) != ROOT_ID) {
+        continue;
+      }
+      valueCounts.put(field.id(), file.getPhysicalRowCount());
+      if (column.nullCount() >= 0) {
+        nullCounts.put(field.id(), column.nullCount());
+      }
+      boolean isFloatingPoint =
+          field.type() == PrimitiveType.FLOAT || field.type() == PrimitiveType.DOUBLE;
+      if (isFloatingPoint && column.nanCount() >= 0) {
+        nanCounts.put(field.id(), column.nanCount());
+      }
+      // Iceberg's readers prune by bounds alone, which exclude NaN, although NaN sorts last.
+      if (column.lowerBound() != null
+          && column.upperBound() != null
+          && (!isFloatingPoint || column.nanCount() == 0)) {
+        Type type = schema.findType(field.id());
+        lowerBounds.put(
+            field.id(),
+            Conversions.toByteBuffer(type, convertLowerBound(field, column.lowerBound())));
+        upperBounds.put(
+            field.id(), Conversions.toByteBuffer(type, convertValue(field, column.upperBound())));
+      }
+    }
+    // Iceberg orders a null partition value first, so Trino would return it for "less than".
+    List<Integer> partitionFieldIds = definition.getPartitionFieldIds();
+    for (int index = 0; index < partitionFieldIds.size(); index++) {
+      if (partition.getValue(index) == null) {
+        valueCounts.put(partitionFieldIds.get(index), file.getPhysicalRowCount());
+        nullCounts.put(partitionFieldIds.get(index), file.getPhysicalRowCount());
+      }
+    }
+    return new Metrics(
+        file.getPhysicalRowCount(),
+        null,
+        valueCounts,
+        nullCounts,
+        nanCounts,
+        lowerBounds,
+        upperBounds);
+  }
+
+  /** A zero stands for both signs, and Iceberg orders the negative one first. */
+  private static Object convertLowerBound(Field field, Value value) {
+    Object bound = convertValue(field, value);
+    if (bound instanceof Float number && number == 0) {
+      return -0.0f;
+    }
+    return bound instanceof Double number && number == 0 ? (Object) (-0.0) : bound;
+  }
+
+  private static Object convertValue(Field field, Value value) {
+    if (!(field.type() instanceof PrimitiveType primitive)) {
+      return value.toObject(field.type());
+    }
+    return switch (primitive) {
+      case DATE -> Math.toIntExact(value.toLong());
+      case TIMESTAMP, TIMESTAMP_NTZ -> value.toLong();
+      case BINARY -> ByteBuffer.wrap((byte[]) value.toObject(field.type()));
+      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, STRING -> value.toObject(field.type());
+    };
+  }
+
+  private MappedFields mapFields(int parentId, List<Field> fields) {
+    List<MappedField> mapped = new ArrayList<>();
+    for (Field field : fields) {
+      List<String> names = definition.getImportedSpellings(field.id());
+      List<Field> children = field.type().getChildren();
+      mapped.add(
+          children.isEmpty()
+              ? MappedField.of(field.id(), names)
+              : MappedField.of(field.id(), names, mapFields(field.id(), children)));
+    }
+    // pyiceberg refuses a file with a column that the mapping lacks, so dropped ones stay in it.
+    Map<Integer, List<String>> droppedNames = new TreeMap<>();
+    for (RetiredNameProto retired : definition.toProto().getRetiredNamesList()) {
+      if (retired.getParentFieldId() == parentId
+          && schema.findField(retired.getFieldId()) == null) {
+        droppedNames
+            .computeIfAbsent(retired.getFieldId(), id -> new ArrayList<>())
+            .add(retired.getName());
+      }
+    }
+    droppedNames.forEach((fieldId, names) -> mapped.add(MappedField.of(fieldId, names)));
+    return MappedFields.of(mapped);
+  }
+
+  private static List<Types.NestedField> convertFields(List<Field> fields) {
+    return fields.stream()
+        .map(
+            field ->
+                field.nullable()
+                    ? Types.NestedField.optional(field.id(), field.name(), convertType(field))
+                    : Types.NestedField.required(field.id(), field.name(), convertType(field)))
+        .toList();
+  }
+
+  private static Type convertType(Field field) {
+    if (field.type() instanceof PrimitiveType primitive) {
+      return convertPrimitive(primitive);
+    } else if (field.type() instanceof DecimalType decimal) {
+      return Types.DecimalType.of(decimal.precision(), decimal.scale());
+    } else if (field.type() instanceof ListType list) {
+      Field element = list.element();
+      return element.nullable()
+          ? Types.ListType.ofOptional(element.id(), convertType(element))
+          : Types.ListType.ofRequired(element.id(), convertType(element));
+    } else if (field.type() instanceof MapType map) {
+      Type keyType = convertType(map.key());
+      return map.value().nullable()
+          ? Types.MapType.ofOptional(
+              map.key().id(), map.value().id(), keyType, convertType(map.value()))
+          : Types.MapType.ofRequired(
+              map.key().id(), map.value().id(), keyType, convertType(map.value()));
+    }
+    return Types.StructType.of(convertFields(field.type().getChildren()));
+  }
+
+  private static Type convertPrimitive(PrimitiveType type) {
+    return switch (type) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case INT -> Types.IntegerType.get();
+      case BIGINT -> Types.LongType.get();
+      case FLOAT -> Types.FloatType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case STRING -> Types.StringType.get();
+      case BINARY -> Types.BinaryType.get();
+      case DATE -> Types.DateType.get();
+      case TIMESTAMP -> Types.TimestampType.withZone();
+      case TIMESTAMP_NTZ -> Types.TimestampType.withoutZone();
+    };
+  }
+}

@@ -1,0 +1,160 @@
+package io.tablelog.iceberg.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tablelog.core.format.ExportSnapshot;
+import io.tablelog.core.format.TableHeader;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * Encodes the table metadata of {@code history}. A snapshot's id and sequence number are its
+ * version.
+ *
+ * @param header that of the newest snapshot, or a later one of the same incarnation
+ */
+public record MetadataEncoder(IcebergLayout layout, TableHeader header, SnapshotHistory history) {
+  /** A write fails on this scheme before it uploads rows that no cleanup would delete. */
+  private static final String UNWRITABLE_LOCATION = "read-only-catalog://tablelog/data";
+
+  /**
+   * Only pyiceberg reads this spelling. Iceberg's Java client refuses the standard one in format 2.
+   */
+  private static final String PYICEBERG_DEFAULT = "initial_default";
+
+  /** Writes the metadata file of a table that refuses writes. */
+  public LoadResponse writeReadOnlyTable(ExportFiles output) {
+    return writeTable("", Map.of(TableProperties.WRITE_DATA_LOCATION, UNWRITABLE_LOCATION), output);
+  }
+
+  /** Writes the metadata file of a table whose new files would lie under {@code keyPrefix}. */
+  public LoadResponse writeWritableTable(String keyPrefix, ExportFiles output) {
+    return writeTable(keyPrefix, Map.of(), output);
+  }
+
+  private LoadResponse writeTable(
+      String keyPrefix, Map<String, String> properties, ExportFiles output) {
+    ObjectNode metadata = describeTable(layout.getLocation(keyPrefix), properties);
+    addSnapshots(metadata);
+    addSnapshotLog(metadata);
+    String key = output.startWrite(".metadata.json", metadata.toString().getBytes(UTF_8));
+    if (header.getImportLocationsCount() > 0) {
+      metadata.get("schemas").forEach(this::addZeroDefaults);
+    }
+    ObjectNode response = metadata.objectNode().put("metadata-location", layout.getLocation(key));
+    response.set("metadata", metadata);
+    return new LoadResponse('"' + key + '"', response.toString().getBytes(UTF_8));
+  }
+
+  private ObjectNode describeTable(String location, Map<String, String> properties) {
+    byte[] identity = (location + "#" + header.getIncarnation()).getBytes(UTF_8);
+    return parseObject(
+        TableMetadataParser.toJson(
+            TableMetadata.buildFromEmpty(layout.getFormat())
+                .assignUUID(UUID.nameUUIDFromBytes(identity).toString())
+                .setLocation(location)
+                .setCurrentSchema(layout.getSchema(), layout.getDefinition().getLastFieldId())
+                .setDefaultPartitionSpec(layout.getSpec())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                .setProperties(layout.createProperties(header.getImportLocationsCount() > 0))
+                .setProperties(properties)
+                .discardChanges()
+                .build()));
+  }
+
+  private void addSnapshots(ObjectNode metadata) {
+    ExportSnapshot current = history.getCurrent();
+    metadata
+        .put("current-snapshot-id", current.getVersion())
+        .put("last-sequence-number", current.getVersion())
+        .put("current-schema-id", current.getSchemaId())
+        .putObject("refs")
+        .putObject(SnapshotRef.MAIN_BRANCH)
+        .put("snapshot-id", current.getVersion())
+        .put("type", "branch");
+    if (layout.hasRowIds()) {
+      metadata.put("next-row-id", current.getNextRowId());
+    }
+    ArrayNode schemas = metadata.putArray("schemas");
+    history.schemas().forEach((id, json) -> schemas.add(parseObject(json).put("schema-id", id)));
+    ArrayNode snapshots = metadata.putArray("snapshots");
+    history.snapshots().forEach(snapshot -> describeSnapshot(snapshot, snapshots.addObject()));
+  }
+
+  /**
+   * Each snapshot overwrites one that is not available. Its manifests do not show what it added, so
+   * an incremental reader must not take it for an append.
+   */
+  private void describeSnapshot(ExportSnapshot snapshot, ObjectNode json) {
+    ObjectNode summary =
+        json.put("snapshot-id", snapshot.getVersion())
+            .put("sequence-number", snapshot.getVersion())
+            .put("parent-snapshot-id", 0)
+            .put("timestamp-ms", snapshot.getTimestampMs())
+            .put("schema-id", snapshot.getSchemaId())
+            .put("manifest-list", layout.getLocation(snapshot.getManifestListKey()))
+            .putObject("summary")
+            .put("operation", DataOperations.OVERWRITE);
+    snapshot.getTotalsMap().forEach((name, total) -> summary.put(name, total.toString()));
+    if (layout.hasRowIds()) {
+      json.put("first-row-id", snapshot.getNextRowId()).put("added-rows", 0);
+    }
+  }
+
+  /**
+   * The log also names the first version of each gap, which has no snapshot. So travel to a time in
+   * a gap fails, where it would otherwise return an older version. Iceberg requires sorted times.
+   */
+  private void addSnapshotLog(ObjectNode metadata) {
+    ArrayNode log = metadata.putArray("snapshot-log");
+    long timestampMs = 0;
+    for (ExportSnapshot snapshot : history.snapshots()) {
+      timestampMs = Math.max(timestampMs, snapshot.getTimestampMs());
+      log.addObject().put("snapshot-id", snapshot.getVersion()).put("timestamp-ms", timestampMs);
+      if (snapshot.hasSupersededTimestampMs()) {
+        timestampMs = Math.max(timestampMs, snapshot.getSupersededTimestampMs());
+        log.addObject()
+            .put("snapshot-id", snapshot.getVersion() + 1)
+            .put("timestamp-ms", timestampMs);
+      }
+    }
+    metadata.put("last-updated-ms", timestampMs);
+  }
+
+  /**
+   * For an imported partition value of 0, false or "", pyiceberg 0.11 returns the column's default.
+   * So a partition column gets that value as its default, unless an imported file is null in it.
+   */
+  private void addZeroDefaults(JsonNode schema) {
+    Set<Integer> fieldIds = new HashSet<>(layout.getDefinition().getPartitionFieldIds());
+    history
+        .snapshots()
+        .forEach(snapshot -> fieldIds.removeAll(snapshot.getImportedNullFieldIdsList()));
+    for (JsonNode node : schema.get("fields")) {
+      ObjectNode field = (ObjectNode) node;
+      if (fieldIds.contains(field.get("id").asInt())) {
+        switch (field.get("type").asText()) {
+          case "string", "binary" -> field.put(PYICEBERG_DEFAULT, "");
+          case "boolean" -> field.put(PYICEBERG_DEFAULT, false);
+          default -> field.put(PYICEBERG_DEFAULT, 0);
+        }
+      }
+    }
+  }
+
+  private static ObjectNode parseObject(String json) {
+    return JsonUtil.parse(json, node -> (ObjectNode) node);
+  }
+}

@@ -1,0 +1,106 @@
+package io.tablelog.iceberg.metadata;
+
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_EQ_DELETES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_POS_DELETES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_RECORDS_PROP;
+
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Lists;
+import io.tablelog.core.format.ExportManifest;
+import io.tablelog.core.format.ExportSegment;
+import io.tablelog.core.format.ExportSnapshot;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.state.ExportKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+
+/**
+ * The newest exported versions of a table. Immutable.
+ *
+ * @param snapshots by ascending version
+ * @param schemas their schemas as Iceberg's JSON, by id
+ */
+public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, String> schemas) {
+  public static final SnapshotHistory EMPTY = new SnapshotHistory(List.of(), Map.of());
+
+  /** Every load returns all snapshots, at about 450 bytes each. */
+  public static final int MAX_SNAPSHOT_COUNT = 32;
+
+  /** Writes the manifest list of {@code segments}, and describes them as a snapshot. */
+  public static ExportSnapshot writeSnapshot(
+      TableHeader header, IcebergLayout layout, List<ExportSegment> segments, ExportFiles output) {
+    List<ExportManifest> all = ExportKeys.listManifests(segments);
+    List<ExportManifest> data = Lists.transform(segments, ExportSegment::getData);
+    List<ExportManifest> deletes = Lists.transform(segments, ExportSegment::getDeletes);
+    byte[] list = ManifestLists.encodeList(all, header.getVersion(), layout.getFormat());
+    return ExportSnapshot.newBuilder()
+        .setVersion(header.getVersion())
+        .setTimestampMs(header.getVersionTimestampMs())
+        .setNextRowId(header.getNextRowId())
+        .setManifestListKey(output.startWrite(".avro", list))
+        .putTotals(TOTAL_DATA_FILES_PROP, sumValues(data, ExportManifest::getFileCount))
+        .putTotals(TOTAL_RECORDS_PROP, sumValues(data, ExportManifest::getRowCount))
+        .putTotals(TOTAL_DELETE_FILES_PROP, sumValues(deletes, ExportManifest::getFileCount))
+        .putTotals(TOTAL_POS_DELETES_PROP, sumValues(deletes, ExportManifest::getRowCount))
+        .putTotals(TOTAL_EQ_DELETES_PROP, 0)
+        .putTotals(TOTAL_FILE_SIZE_PROP, sumValues(all, ExportManifest::getByteCount))
+        .addAllImportedNullFieldIds(
+            all.stream()
+                .flatMap(manifest -> manifest.getImportedNullFieldIdsList().stream())
+                .distinct()
+                .toList())
+        .build();
+  }
+
+  /** Returns the newest snapshot, which must exist. */
+  public ExportSnapshot getCurrent() {
+    return snapshots.get(snapshots.size() - 1);
+  }
+
+  /** Returns whether versions were skipped just before the newest snapshot. */
+  public boolean endsWithGap() {
+    return snapshots.size() > 1 && snapshots.get(snapshots.size() - 2).hasSupersededTimestampMs();
+  }
+
+  /** Returns this history with a newer {@code snapshot}. */
+  public SnapshotHistory addSnapshot(
+      ExportSnapshot snapshot, IcebergLayout layout, LongUnaryOperator readTimestampMsOfVersion) {
+    List<ExportSnapshot> next = new ArrayList<>(snapshots);
+    if (!next.isEmpty() && getCurrent().getVersion() + 1 < snapshot.getVersion()) {
+      long supersededMs = readTimestampMsOfVersion.applyAsLong(getCurrent().getVersion() + 1);
+      next.set(
+          next.size() - 1, getCurrent().toBuilder().setSupersededTimestampMs(supersededMs).build());
+    }
+    BiMap<Integer, String> nextSchemas = HashBiMap.create(schemas);
+    int unusedId = schemas.keySet().stream().mapToInt(id -> id + 1).max().orElse(0);
+    int schemaId = nextSchemas.inverse().computeIfAbsent(layout.getSchemaJson(), json -> unusedId);
+    next.add(snapshot.toBuilder().setSchemaId(schemaId).build());
+    long oldestVersion = next.get(Math.max(0, next.size() - MAX_SNAPSHOT_COUNT)).getVersion();
+    return new SnapshotHistory(next, nextSchemas).retainVersions(oldestVersion, Long.MAX_VALUE);
+  }
+
+  /** Returns the snapshots from {@code firstVersion} through {@code lastVersion}. */
+  public SnapshotHistory retainVersions(long firstVersion, long lastVersion) {
+    List<ExportSnapshot> retained =
+        snapshots.stream()
+            .filter(snapshot -> snapshot.getVersion() >= firstVersion)
+            .filter(snapshot -> snapshot.getVersion() <= lastVersion)
+            .toList();
+    Map<Integer, String> usedSchemas = new TreeMap<>(schemas);
+    usedSchemas.keySet().retainAll(Lists.transform(retained, ExportSnapshot::getSchemaId));
+    return new SnapshotHistory(retained, usedSchemas);
+  }
+
+  private static long sumValues(
+      List<ExportManifest> manifests, ToLongFunction<ExportManifest> getValue) {
+    return manifests.stream().mapToLong(getValue).sum();
+  }
+}

@@ -1,0 +1,123 @@
+package io.tablelog.iceberg.plan;
+
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.util.List;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.BoundPredicate;
+import org.apache.iceberg.expressions.BoundReference;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionVisitors;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+
+/**
+ * Turns an Iceberg filter into a predicate that selects at least the same rows. Terms whose meaning
+ * differs between the two, such as "not equal" on a null, select every row.
+ */
+final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predicate> {
+  private final ScanColumns columns;
+
+  private FilterConverter(ScanColumns columns) {
+    this.columns = columns;
+  }
+
+  static Predicate convertFilter(Expression filter, ScanColumns columns) {
+    return ExpressionVisitors.visit(Expressions.rewriteNot(filter), new FilterConverter(columns));
+  }
+
+  @Override
+  public <T> Predicate predicate(UnboundPredicate<T> term) {
+    String name = term.ref().name();
+    Types.NestedField column = columns.resolveName(name);
+    if (columns.snapshotSchema().asStruct().field(column.fieldId()) == null
+        || (column.type().equals(Types.FloatType.get()) && exceedsFloatRange(term))) {
+      return alwaysTrue();
+    }
+    // pyiceberg sends an instant as its time in UTC, without an offset.
+    List<Type> literalTypes =
+        column.type().equals(Types.TimestampType.withZone())
+            ? List.of(column.type(), Types.TimestampType.withoutZone())
+            : List.of(column.type());
+    for (Type type : literalTypes) {
+      try {
+        Types.StructType struct =
+            Types.StructType.of(Types.NestedField.optional(column.fieldId(), name, type));
+        return ExpressionVisitors.visit(term.bind(struct, true), this);
+      } catch (ValidationException | DateTimeException mismatch) {
+        // A literal's JSON form does not always give its type. The client applies the whole filter.
+      }
+    }
+    return alwaysTrue();
+  }
+
+  /** The JSON text of the largest float parses as a larger double, which Iceberg never matches. */
+  private static boolean exceedsFloatRange(UnboundPredicate<?> term) {
+    return term.literals() != null
+        && term.literals().stream()
+            .anyMatch(
+                literal ->
+                    literal.value() instanceof Double value && Math.abs(value) > Float.MAX_VALUE);
+  }
+
+  @Override
+  public Predicate alwaysTrue() {
+    return Predicates.alwaysTrue();
+  }
+
+  @Override
+  public Predicate alwaysFalse() {
+    return Predicates.alwaysFalse();
+  }
+
+  @Override
+  public Predicate and(Predicate left, Predicate right) {
+    return Predicates.and(left, right);
+  }
+
+  @Override
+  public Predicate or(Predicate left, Predicate right) {
+    return Predicates.or(left, right);
+  }
+
+  @Override
+  public <T> Predicate predicate(BoundPredicate<T> term) {
+    if (!(term.term() instanceof BoundReference<T> reference)
+        || !reference.type().isPrimitiveType()) {
+      return alwaysTrue();
+    }
+    String column = columns.snapshotSchema().findField(reference.fieldId()).name();
+    return switch (term.op()) {
+      case IS_NULL -> Predicates.isNull(column);
+      case NOT_NULL -> Predicates.isNotNull(column);
+      case EQ -> Predicates.equal(column, getLiteral(term));
+      // Iceberg orders -0.0 before 0.0, so a strict comparison may hold for equal values.
+      case LT, LT_EQ -> Predicates.lessThanOrEqual(column, getLiteral(term));
+      case GT, GT_EQ -> Predicates.greaterThanOrEqual(column, getLiteral(term));
+      case IN ->
+          Predicates.in(
+              column,
+              term.asSetPredicate().literalSet().stream()
+                  .map(FilterConverter::convertLiteral)
+                  .toList());
+      case STARTS_WITH -> Predicates.startsWith(column, getLiteral(term).toString());
+      default -> alwaysTrue();
+    };
+  }
+
+  private static Object getLiteral(BoundPredicate<?> term) {
+    return convertLiteral(term.asLiteralPredicate().literal().value());
+  }
+
+  private static Object convertLiteral(Object literal) {
+    if (literal instanceof ByteBuffer bytes) {
+      return ByteBuffers.toByteArray(bytes);
+    }
+    return literal instanceof CharSequence text ? text.toString() : literal;
+  }
+}

@@ -1,0 +1,38 @@
+package io.tablelog.iceberg.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the column names of a plan request.
+ *
+ * @param requestedSchema the schema that the request refers to. A client that says "the current
+ *     schema" means the one that it loaded, so a name must mean one field in both schemas.
+ */
+record ScanColumns(Schema snapshotSchema, Schema requestedSchema, boolean caseSensitive) {
+  /** Returns the snapshot's field, or throws {@link IllegalArgumentException}. */
+  Types.NestedField resolveName(String name) {
+    Types.NestedField field = findField(snapshotSchema, name);
+    checkArgument(field != null, "The snapshot has no column '%s'", name);
+    Types.NestedField requested = findField(requestedSchema, name);
+    checkArgument(
+        requested != null && requested.fieldId() == field.fieldId(),
+        "Column '%s' was renamed or dropped after the snapshot; load the table again, or set use-snapshot-schema",
+        name);
+    return field;
+  }
+
+  Set<Integer> resolveIds(List<String> names) {
+    return names.stream().map(name -> resolveName(name).fieldId()).collect(Collectors.toSet());
+  }
+
+  private Types.@Nullable NestedField findField(Schema schema, String name) {
+    return caseSensitive ? schema.findField(name) : schema.caseInsensitiveFindField(name);
+  }
+}

@@ -1,0 +1,157 @@
+package io.tablelog.iceberg.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.index.FilePage;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.iceberg.export.ExportResources;
+import io.tablelog.iceberg.metadata.CatalogNames;
+import io.tablelog.iceberg.metadata.IcebergLayout;
+import io.tablelog.iceberg.metadata.VectorConverter;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.expressions.ExpressionParser;
+
+/** Plans a scan from the file index, one page for each request. */
+public final class ScanPlanner {
+  /** A larger response waits for the memory and the processors that scans share. */
+  private static final int MAX_SMALL_RESPONSE_BYTE_COUNT = 512 << 10;
+
+  /** A valid request, as a read of the index and the encoder of its result. */
+  private record BoundScan(TableEngine engine, ReadRequest request, PlanEncoder encoder) {}
+
+  private final int icebergFormat;
+  private final VectorConverter vectors;
+  private final Executor blockingExecutor;
+  private final Executor smallPlanExecutor;
+  private final Executor scanExecutor;
+
+  public ScanPlanner(ExportResources resources, int icebergFormat) {
+    this.icebergFormat = icebergFormat;
+    this.vectors = resources.vectors();
+    this.blockingExecutor = resources.threads().requests();
+    this.smallPlanExecutor = resources.threads().planners();
+    this.scanExecutor = resources.scheduler().getScanExecutor();
+  }
+
+  /** Answers a PlanTableScanRequest. */
+  public CompletableFuture<byte[]> planScan(
+      TableEngine engine, byte[] request, RequestContext context) {
+    return planPage(engine, ScanRequest.parsePlanRequest(request), true, context);
+  }
+
+  /** Answers a FetchScanTasksRequest. */
+  public CompletableFuture<byte[]> fetchTasks(
+      TableEngine engine, byte[] request, RequestContext context) {
+    return planPage(engine, ScanRequest.parseTasksRequest(request), false, context);
+  }
+
+  private CompletableFuture<byte[]> planPage(
+      TableEngine engine, ScanRequest scan, boolean isFirstPage, RequestContext context) {
+    return engine
+        .readSnapshot(ReadRequest.newBuilder().setVersion(scan.getSnapshotId()).build(), context)
+        .thenCombineAsync(
+            engine.readSnapshot(ReadRequest.getDefaultInstance(), context),
+            (version, head) -> bindScan(engine, scan, isFirstPage, version, head),
+            smallPlanExecutor)
+        .thenCompose(bound -> readPage(bound, context));
+  }
+
+  private CompletableFuture<byte[]> readPage(BoundScan scan, RequestContext context) {
+    return scan.engine()
+        .readSnapshot(scan.request(), context)
+        .thenCompose(page -> admitPage(scan, page, context));
+  }
+
+  private CompletableFuture<byte[]> admitPage(
+      BoundScan scan, ReadResponse page, RequestContext context) {
+    if (scan.encoder().estimateByteCount(page) <= MAX_SMALL_RESPONSE_BYTE_COUNT) {
+      return encodePage(scan, page, context, smallPlanExecutor);
+    }
+    CompletableFuture<Void> admission = context.admitScan();
+    // A waiting request has no memory for its page, so it reads the page again.
+    return admission.isDone()
+        ? encodePage(scan, page, context, scanExecutor)
+        : admission.thenCompose(unused -> readPage(scan, context));
+  }
+
+  private CompletableFuture<byte[]> encodePage(
+      BoundScan scan, ReadResponse page, RequestContext context, Executor executor) {
+    FileList files = FileList.fromBytes(page.getFiles());
+    var filesWithVectors = VectorConverter.listFilesWithVectors(files);
+    CompletableFuture<List<DeleteFile>> conversion =
+        filesWithVectors.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : CompletableFuture.supplyAsync(
+                () -> vectors.convertVectors(filesWithVectors, scan.encoder().layout()),
+                blockingExecutor);
+    return conversion.thenApplyAsync(
+        deleteFiles -> {
+          context.checkCancellation();
+          return scan.encoder().encodePage(new FilePage(files, page.getResumeToken()), deleteFiles);
+        },
+        executor);
+  }
+
+  private BoundScan bindScan(
+      TableEngine engine,
+      ScanRequest scan,
+      boolean isFirstPage,
+      ReadResponse version,
+      ReadResponse head) {
+    ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(scan.getSnapshotId());
+    CatalogNames.requireTable(
+        CatalogNames.NAMESPACE, engine.getName(), version.getExists() && head.getExists());
+    checkArgument(
+        version.getIncarnation() == head.getIncarnation(),
+        "Table %s was replaced after snapshot-id=%s; load it again",
+        engine.getName(),
+        version.getVersion());
+    IcebergLayout layout = createLayout(engine, version);
+    ScanColumns columns =
+        new ScanColumns(
+            layout.getSchema(),
+            (scan.usesSnapshotSchema() ? layout : createLayout(engine, head)).getSchema(),
+            scan.isCaseSensitive());
+    // A task is a whole file, so the client applies the projection.
+    scan.findSelectedNames().ifPresent(columns::resolveIds);
+    Function<io.tablelog.core.file.DataFile, DataFile> converter = layout.createFileConverter();
+    Optional<Set<Integer>> statisticsIds = scan.findStatisticsNames().map(columns::resolveIds);
+    request.getStatisticsBuilder().addAllFieldIds(statisticsIds.orElse(Set.of()));
+    request
+        .setResumeToken(scan.getResumeToken())
+        .setPredicate(
+            FilterConverter.convertFilter(ExpressionParser.fromJson(scan.getFilterJson()), columns)
+                .bindToSchema(layout.getDefinition().getSchema())
+                .toProto());
+    return new BoundScan(
+        engine,
+        request.build(),
+        new PlanEncoder(
+            scan,
+            layout,
+            converter.andThen(
+                file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
+            isFirstPage));
+  }
+
+  private IcebergLayout createLayout(TableEngine engine, ReadResponse version) {
+    return new IcebergLayout(
+        TableDefinition.fromProto(version.getDefinition()), engine.getStore(), icebergFormat);
+  }
+
+  private static DataFile retainStatistics(DataFile file, Set<Integer> fieldIds) {
+    return fieldIds.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(fieldIds);
+  }
+}

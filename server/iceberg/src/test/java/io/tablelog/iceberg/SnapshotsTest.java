@@ -1,0 +1,141 @@
+package io.tablelog.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.SeekableInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class SnapshotsTest extends CatalogFixture {
+  @BeforeEach
+  void createTable() {
+    table = client.createTable(TABLE, DEFINITION);
+  }
+
+  @Test
+  void hasEveryVersionOfATableThatChangesSlowly() {
+    Map<Long, Map<String, Long>> filesByVersion = new TreeMap<>();
+    for (Runnable change :
+        new Runnable[] {
+          () -> appendFiles(0, 3, 1),
+          () -> deleteOneRowOfEachFile(Predicates.equal("day", 1L)),
+          () -> loadTable(server),
+          () -> table.alterTable(SchemaChange.renameColumn("id", "key")),
+          () -> removeFiles(Predicates.equal("day", 1L)),
+          this::awaitPublication,
+          () -> appendFiles(0, 3, 1),
+          () -> appendFiles(0, 3, 1)
+        }) {
+      change.run();
+      advanceClock(Duration.ofSeconds(1));
+      filesByVersion.put(table.getSnapshot().getVersion(), listExpectedFiles());
+    }
+    BaseTable loaded = loadTable(startServer());
+
+    assertThat(loaded.snapshots())
+        .extracting(Snapshot::snapshotId)
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+    filesByVersion.forEach(
+        (version, files) ->
+            assertThat(
+                    planFiles(
+                        loaded
+                            .newScan()
+                            .asOfTime(loaded.snapshot(version).timestampMillis() + 500)))
+                .isEqualTo(files));
+    assertThat(loaded.newScan().useSnapshot(3).schema().findColumnName(1)).isEqualTo("id");
+    assertThat(loaded.schema().findColumnName(1)).isEqualTo("key");
+  }
+
+  @Test
+  void reachesASkippedVersionOnlyByName() {
+    appendFiles(0, 30, 100);
+    loadTable(server);
+    appendFiles(0, 30, 100);
+    Map<String, Long> expectedFiles = listExpectedFiles();
+    Instant time = scheduler.getWallTime().plusSeconds(1);
+    advanceClock(Duration.ofSeconds(2));
+    removeFiles(Predicates.equal("day", 1L));
+    BaseTable loaded = loadTable(server);
+    String suffix =
+        DateTimeFormatter.ofPattern("@yyyyMMddHHmmssSSS").format(time.atZone(ZoneOffset.UTC));
+
+    assertThatThrownBy(() -> loaded.newScan().asOfTime(time.toEpochMilli()))
+        .hasMessageContaining("Cannot find snapshot with ID 3");
+    assertThat(planFiles(startLoad(server, TABLE + suffix, 2).join().newScan()))
+        .isEqualTo(expectedFiles);
+    assertThat(planFiles(startLoad(server, TABLE + "@v1", 2).join().newScan())).isEmpty();
+  }
+
+  @Test
+  void refusesAVersionOfADroppedTable() {
+    appendFiles(0, 1, 1);
+    loadTable(server);
+    client.dropTable(TABLE);
+    table = client.createTable(TABLE, DEFINITION);
+
+    assertThat(loadTable(server).snapshots()).extracting(Snapshot::snapshotId).containsExactly(4L);
+    assertThatThrownBy(() -> startLoad(server, TABLE + "@v2", 2).join())
+        .hasMessageContaining("was created in version 4");
+  }
+
+  @Test
+  void summarizesTheFilesOfASnapshot() {
+    appendFiles(0, 3, 1);
+    deleteOneRowOfEachFile(Predicates.equal("day", 1L));
+    BaseTable loaded = loadTable(server);
+    long deleteByteCount = planDay(loaded, 1).deletes().get(0).fileSizeInBytes();
+
+    assertThat(loaded.currentSnapshot().summary())
+        .containsEntry("total-files-size", Long.toString(3_000 + deleteByteCount))
+        .containsEntry("total-data-files", "3")
+        .containsEntry("total-records", "300")
+        .containsEntry("total-delete-files", "1")
+        .containsEntry("total-position-deletes", "1");
+  }
+
+  @Test
+  void hasVectorsAndRowIdsInFormat3() throws IOException {
+    appendFiles(0, 1, 1);
+    long addedVersion = appendFiles(1, 3, 1);
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    BaseTable loaded = startLoad(server, TABLE, 3).join();
+    DataFile file = table.planScan(Predicates.equal("day", 2L)).files().get(0);
+    FileScanTask task = planDay(loaded, 2);
+    DeleteFile vector = Iterables.getOnlyElement(task.deletes());
+
+    assertThat(loaded.operations().current().formatVersion()).isEqualTo(3);
+    assertThat(task.file().firstRowId())
+        .isPositive()
+        .isEqualTo(file.getAttributes().firstRowId().orElseThrow());
+    assertThat(task.file().dataSequenceNumber()).isEqualTo(addedVersion);
+    try (SeekableInputStream puffin = loaded.io().newInputFile(vector.location()).newStream()) {
+      puffin.seek(vector.contentOffset());
+      byte[] blob = puffin.readNBytes(vector.contentSizeInBytes().intValue());
+      assertThat(PositionDeleteIndex.deserialize(blob, vector).isDeleted(0)).isTrue();
+    }
+  }
+
+  private static FileScanTask planDay(BaseTable loaded, long day) {
+    return Iterables.getOnlyElement(
+        loaded.newScan().filter(Expressions.equal("day", day)).planFiles());
+  }
+}

@@ -1,0 +1,98 @@
+package io.tablelog.iceberg.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.storage.MemoryObjectStore;
+import java.time.InstantSource;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.junit.jupiter.api.Test;
+
+/** The conversions whose errors would make an Iceberg reader return other rows. */
+final class IcebergLayoutTest {
+  private static final TableDefinition DEFINITION =
+      TableDefinition.parseText("part int, x double, seen timestamp", "part");
+
+  private final IcebergLayout layout = createLayout(DEFINITION);
+
+  @Test
+  void aNullPartitionIsNotLessThanAnyValue() {
+    assertThat(mayMatch(createFile(0, 1), Expressions.lessThan("part", 0))).isFalse();
+    assertThat(mayMatch(createFile(0, 1), Expressions.isNull("part"))).isTrue();
+  }
+
+  @Test
+  void boundsIncludeNanAndBothZeros() {
+    assertThat(mayMatch(createFile(0, 1), Expressions.greaterThan("x", 2.0))).isFalse();
+    assertThat(mayMatch(createFile(1, 1), Expressions.greaterThan("x", 2.0))).isTrue();
+    assertThat(mayMatch(createFile(0, 0), Expressions.equal("x", -0.0))).isTrue();
+    assertThat(mayMatch(createFile(0, -0.0), Expressions.equal("x", 0.0))).isTrue();
+  }
+
+  @Test
+  void mapsAReusedNameToTheDroppedColumn() {
+    IcebergLayout altered =
+        createLayout(
+            DEFINITION.applyChanges(
+                SchemaChange.dropColumn("x"), SchemaChange.renameColumn("seen", "x")));
+    NameMapping mapping =
+        NameMappingParser.fromJson(
+            altered.createProperties(true).get(TableProperties.DEFAULT_NAME_MAPPING));
+
+    assertThat(mapping.find("x").id()).isEqualTo(2);
+    assertThat(mapping.find("seen").id()).isEqualTo(3);
+  }
+
+  @Test
+  void disablesVectorizationOnlyForImportedTimestamps() {
+    String key = TableProperties.PARQUET_VECTORIZATION_ENABLED;
+
+    assertThat(layout.createProperties(true)).containsEntry(key, "false");
+    assertThat(layout.createProperties(false)).doesNotContainKey(key);
+    assertThat(createLayout(TableDefinition.parseText("id int")).createProperties(true))
+        .doesNotContainKey(key);
+  }
+
+  private boolean mayMatch(DataFile file, Expression filter) {
+    return new InclusiveMetricsEvaluator(layout.getSchema(), filter)
+        .eval(layout.createFileConverter().apply(file));
+  }
+
+  /** Describes a file in the null partition, in which x is {@code value} or NaN. */
+  private static DataFile createFile(long nanCount, double value) {
+    Value bound = Value.ofDouble(value);
+    return DataFile.builder()
+        .setPath("data/1/1/a.parquet")
+        .setByteCount(1)
+        .setRowCount(2)
+        .addPartitionValue(1, null)
+        .addStatistics(new ColumnStatistics(2, 0, nanCount, bound, bound))
+        .build();
+  }
+
+  private static IcebergLayout createLayout(TableDefinition definition) {
+    return new IcebergLayout(definition, new MemoryObjectStore(InstantSource.system()), 2);
+  }
+
+  @Test
+  void namesTheAmbiguousPathOfAStoredDefinition() {
+    var stored = TableDefinition.parseText("c int, a struct<b int>").toProto().toBuilder();
+    stored.getFieldsBuilder(0).setName("a.b");
+    TableDefinition definition = TableDefinition.fromProto(stored.build());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> new IcebergLayout(definition, new MemoryObjectStore(InstantSource.system()), 2))
+        .withMessageContaining("'a.b'");
+  }
+}
