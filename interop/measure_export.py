@@ -1,38 +1,48 @@
 #!/usr/bin/env python3
-"""Measures the Iceberg export while `tablelog bench` runs export-workload.json.
+"""Measures Iceberg loads and plans on the standby, while `tablelog bench` runs export-workload.json.
 
-Usage: measure_export.py OUTPUT_DIRECTORY [BENCH_OPTION...]
+Usage: measure_export.py ARCHIVE OUTPUT_DIRECTORY COLUMN_COUNT [BENCH_OPTION...]
 
-The first 50 s of the run have no Iceberg load, and are the control. Then one client loads the table
-from each server, and after that 200 loads a second arrive at the committer until the run ends.
+ARCHIVE is an unpacked release. Its own benchmark and servers run, so any release can be measured.
 """
 
 import csv
 import json
 import os
+import random
 import re
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
-from xml.etree import ElementTree
+
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.expressions import EqualTo
+from pyiceberg.expressions.visitors import manifest_evaluator
 
 DIRECTORY = Path(__file__).resolve().parent
-TABLELOG = os.environ.get("TABLELOG", str(DIRECTORY.parent / "tablelog"))
-FIRST_LOAD_S, STEADY_END_S, LAST_LOAD_S = 50, 155, 178
-LOADS_PER_SECOND = 200
+DEFAULT_COLUMN_COUNT = 4
+STREAMED_PARTITION_COUNT = 400
+SERVER_PLANS_PER_SECOND = 10
+FIRST_LOAD_S = 20
 
-
-@dataclass
-class Load:
-    due_s: float
-    latency_s: float
-    metadata: dict | None
+# The name, end time and loads per second of each phase. The times follow the workload, which
+# appends the files of 54 minutes during "burst", and commits a merge in each of the two phases
+# after "after_burst".
+PHASES = [
+    ("warmup", 45, 200),
+    ("streams", 68, 200),
+    ("burst", 108, 200),
+    ("after_burst", 130, 200),
+    ("large_merge", 145, 200),
+    ("scattered_removal", 170, 200),
+    ("peak_loads", 185, 2000),
+    ("restart", 210, 200),
+]
 
 
 def fetch_bytes(url):
@@ -40,143 +50,157 @@ def fetch_bytes(url):
         return response.read()
 
 
-def wait_for_committer(cluster_directory, bench):
-    """Returns the cluster's description, the server that commits first, and the table's name."""
-    command = [TABLELOG, "cluster", "status", "--json", "--directory", cluster_directory]
-    while bench.poll() is None:
-        cluster = json.loads(
-            subprocess.run(command, capture_output=True, check=False).stdout or "{}"
-        )
-        servers = [node for node in cluster.get("nodes", []) if node["name"].startswith("server")]
-        while servers and all(node["running"] for node in servers) and bench.poll() is None:
-            for server in servers:
-                try:
-                    metrics = fetch_bytes(server["http_endpoint"] + "/metrics").decode()
-                except OSError:
-                    continue
-                if match := re.search(r'tablelog_commits_total\{.*table="(bench[^"]*)"', metrics):
-                    return cluster, server, match[1]
-            time.sleep(0.2)
-        time.sleep(2)
-    sys.exit("The benchmark ended before its first commit")
-
-
 def read_cpu_seconds(server):
     fields = Path(f"/proc/{server['pid']}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def list_object_sizes(cluster, location):
-    """Returns the size of each object in the directory of the S3 URI `location`."""
-    bucket, prefix = location.removeprefix("s3://").rsplit("/", 1)[0].split("/", 1)
-    storage = next(node for node in cluster["nodes"] if node["name"].startswith("storage"))
-    sizes = {}
-    while True:
-        query = f"list-type=2&prefix={prefix}/&start-after={max(sizes, default='')}"
-        page = ElementTree.fromstring(fetch_bytes(f"{storage['endpoint']}/{bucket}?{query}"))
-        for entry in page.findall("{*}Contents"):
-            sizes[entry.findtext("{*}Key")] = int(entry.findtext("{*}Size"))
-        if page.findtext("{*}IsTruncated") != "true":
-            return sizes
+class Cluster:
+    """The cluster that a running benchmark has started."""
+
+    def __init__(self, launcher, directory):
+        self.launcher, self.directory = launcher, directory
+
+    def run_command(self, *arguments):
+        command = [self.launcher, "cluster", *arguments, "--json", "--directory", self.directory]
+        return json.loads(subprocess.run(command, capture_output=True, check=False).stdout or "{}")
+
+    def list_servers(self):
+        nodes = self.run_command("status").get("nodes", [])
+        return [node for node in nodes if node["role"] == "server" and node["running"]]
+
+    def wait_for_first_commit(self, bench):
+        """Returns the standby and the table's name."""
+        while bench.poll() is None and len(servers := self.list_servers()) < 2:
+            time.sleep(2)
+        while bench.poll() is None:
+            for committer, standby in (servers, servers[::-1]):
+                try:
+                    metrics = fetch_bytes(committer["http_endpoint"] + "/metrics").decode()
+                except OSError:
+                    continue
+                if match := re.search(r'tablelog_commits_total\{.*table="(bench[^"]*)"', metrics):
+                    return standby, match[1]
+            time.sleep(0.2)
+        sys.exit("The benchmark ended before its first commit")
+
+    def restart_server(self, server):
+        os.kill(server["pid"], signal.SIGKILL)
+        time.sleep(1)
+        self.run_command("start-node", server["name"])
+        return next(node for node in self.list_servers() if node["name"] == server["name"])
 
 
-def summarize_loads(loads):
-    latencies_ms = sorted(round(1000 * load.latency_s) for load in loads)
-    return {
-        "load_count": len(loads),
-        "failed_count": sum(load.metadata is None for load in loads),
-        "export_count": len(
-            {load.metadata["metadata-location"] for load in loads if load.metadata}
-        ),
-        "p50_ms": latencies_ms[len(loads) // 2],
-        "p99_ms": latencies_ms[len(loads) * 99 // 100],
-        "max_ms": latencies_ms[-1],
+def plan_from_manifests(catalog, name):
+    """Returns pyiceberg's time to load and plan a streamed partition, and the manifests it read."""
+    start = time.monotonic()
+    table = catalog.load_table(("default", name))
+    condition = EqualTo(table.spec().fields[0].name, random.randrange(STREAMED_PARTITION_COUNT))
+    assert table.scan(condition).plan_files()
+    latency_ms = round(1000 * (time.monotonic() - start))
+    may_match = manifest_evaluator(table.spec(), table.schema(), condition)
+    return latency_ms, sum(map(may_match, table.current_snapshot().manifests(table.io)))
+
+
+def summarize_latencies(latencies_ms):
+    ordered = sorted(latencies_ms)
+    quantiles = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1} if ordered else {}
+    return {"count": len(ordered)} | {
+        name: ordered[round(quantile * (len(ordered) - 1))] for name, quantile in quantiles.items()
     }
 
 
-def measure_loads(cluster, committer, table):
-    """Returns the results of each phase, with its interval in seconds since the first commit."""
-    origin = time.monotonic()
-    standby = next(
-        node for node in cluster["nodes"] if node["role"] == "server" and node != committer
-    )
+def run_phases(cluster, server, table, probe):
+    """Returns the results of each phase, with its interval in epoch seconds."""
+    origin = time.time()
+    environment = cluster.run_command("status")["environment"]
+    os.environ.update(environment)
+    uri = server["http_endpoint"] + "/iceberg"
+    store = {"s3.endpoint": environment["AWS_ENDPOINT_URL"], "s3.region": environment["AWS_REGION"]}
+    catalog = RestCatalog("probe", uri=uri, **store)
+    time.sleep(origin + FIRST_LOAD_S - time.time())
+    start, start_cpu_s = time.time(), read_cpu_seconds(server)
+    catalog.load_table(("default", table))
 
-    def sleep_until(due_s):
-        time.sleep(max(0, origin + due_s - time.monotonic()))
+    def describe_phase(**results):
+        cores = (read_cpu_seconds(server) - start_cpu_s) / (time.time() - start)
+        interval_s = [round(start - origin, 2), round(time.time() - origin, 2)]
+        return {"interval_s": interval_s, "server_cores": round(cores, 2)} | results
 
-    def load_table(server, due_s):
-        url = f"{server['http_endpoint']}/iceberg/v1/namespaces/default/tables/{table}"
-        try:
-            metadata = json.loads(fetch_bytes(url))
-        except OSError:
-            metadata = None
-        return Load(due_s, time.monotonic() - origin - due_s, metadata)
+    phases = {"first_load": describe_phase()}
+    for name, end_s, loads_per_second in PHASES:
+        if name == "restart":
+            print(0, 0, file=probe.stdin, flush=True)
+            time.sleep(2)
+            server = cluster.restart_server(server)
+        print(loads_per_second, SERVER_PLANS_PER_SECOND, file=probe.stdin, flush=True)
+        start, start_cpu_s = time.time(), read_cpu_seconds(server)
+        plans = [plan_from_manifests(catalog, table)]
+        while time.time() < origin + end_s:
+            plans.append(plan_from_manifests(catalog, table))
+        phases[name] = describe_phase(
+            manifest_plan=summarize_latencies(latency_ms for latency_ms, _ in plans),
+            max_manifest_count=max(count for _, count in plans),
+        )
+    print(0, 0, file=probe.stdin, flush=True)
+    return origin, phases
 
-    def run_phase(server, end_s, loads_per_second):
-        start_s, start_cpu_s = time.monotonic() - origin, read_cpu_seconds(server)
-        with ThreadPoolExecutor(1000) as threads:
-            pending = []
-            for index in range(max(1, int((end_s - start_s) * loads_per_second))):
-                due_s = start_s + index / loads_per_second
-                sleep_until(due_s)
-                pending.append(threads.submit(load_table, server, due_s))
-        loads = [future.result() for future in pending]
-        result = summarize_loads(loads) | {
-            "interval_s": [round(start_s), round(time.monotonic() - origin)],
-            "server_cpu_s": round(read_cpu_seconds(server) - start_cpu_s, 1),
+
+def add_calls(phase, calls, origin):
+    """Summarizes the probe's calls that started in `phase`."""
+    start_ms, end_ms = (1000 * (origin + seconds) for seconds in phase["interval_s"])
+    for kind in ("load", "server_plan"):
+        rows = [row for row in calls if row[0] == kind and start_ms <= int(row[1]) < end_ms]
+        phase[kind] = summarize_latencies(int(row[2]) for row in rows if row[3] == "true")
+        phase[kind]["failed_count"] = sum(row[3] != "true" for row in rows)
+
+
+def add_appends(phase, series):
+    """Combines the benchmark's half-second summaries within `phase`."""
+    start_s, end_s = phase["interval_s"]
+    rows = [row for row in series if start_s - 0.5 <= float(row["time_s"]) < end_s]
+    if rows:
+        phase["append"] = {
+            "p50_ms": round(statistics.median(float(row["p50_ms"]) for row in rows)),
+            "max_ms": round(max(float(row["max_ms"]) for row in rows)),
         }
-        location = next(load.metadata["metadata-location"] for load in loads if load.metadata)
-        sizes = list_object_sizes(cluster, location)
-        new_sizes = [size for key, size in sizes.items() if key not in known_keys]
-        known_keys.update(sizes)
-        return result | {"object_count": len(new_sizes), "byte_count": sum(new_sizes)}
-
-    known_keys = set()
-    sleep_until(20)
-    start_cpu_s = read_cpu_seconds(committer)
-    sleep_until(FIRST_LOAD_S)
-    control_cpu_s = round(read_cpu_seconds(committer) - start_cpu_s, 1)
-    return {
-        "control": {"interval_s": [20, FIRST_LOAD_S], "server_cpu_s": control_cpu_s},
-        "first_export_on_standby": run_phase(standby, 0, 1),
-        "first_export": run_phase(committer, 0, 1),
-        "streams": run_phase(committer, STEADY_END_S, LOADS_PER_SECOND),
-        "streams_and_merge": run_phase(committer, LAST_LOAD_S, LOADS_PER_SECOND),
-    }
 
 
-def summarize_appends(series_file, interval_s):
-    """Combines the benchmark's half-second summaries within `interval_s`."""
-    with open(series_file) as lines:
-        rows = [
-            row
-            for row in csv.DictReader(lines)
-            if row["kind"] == "append" and interval_s[0] <= float(row["time_s"]) < interval_s[1]
-        ]
-    return {
-        "append_median_p50_ms": round(statistics.median(float(row["p50_ms"]) for row in rows)),
-        "append_max_ms": round(max(float(row["max_ms"]) for row in rows)),
-    }
+def start_bench(launcher, output, column_count, options):
+    workload = json.loads((DIRECTORY / "export-workload.json").read_text())
+    if column_count != DEFAULT_COLUMN_COUNT:
+        workload["tables"][0]["column_count"] = column_count
+    (output / "workload.json").write_text(json.dumps(workload))
+    return subprocess.Popen(
+        [launcher, "bench", output / "workload.json", "--no-cold-start", "--storage-nodes=1"]
+        + ["--directory", output / "cluster", "--report", output / "report.json"]
+        + ["--time-series", output / "series.csv", *options],
+        stdout=sys.stderr,
+    )
 
 
 def main():
-    output = Path(sys.argv[1])
+    archive, output = Path(sys.argv[1]), Path(sys.argv[2])
     output.mkdir(parents=True)
-    bench = subprocess.Popen(
-        [TABLELOG, "bench", DIRECTORY / "export-workload.json", "--no-cold-start"]
-        + ["--directory", output / "cluster", "--report", output / "report.json"]
-        + ["--time-series", output / "series.csv", *sys.argv[2:]],
-        stdout=sys.stderr,
-    )
-    try:
-        phases = measure_loads(*wait_for_committer(output / "cluster", bench))
-    finally:
-        bench.wait()
-        for disk in (output / "cluster").glob("storage-*"):
-            shutil.rmtree(disk, ignore_errors=True)
-    for phase in phases.values():
-        phase.update(summarize_appends(output / "series.csv", phase["interval_s"]))
-    print(json.dumps(phases, indent=2))
+    cluster = Cluster(archive / "bin/tablelog", output / "cluster")
+    with start_bench(cluster.launcher, output, int(sys.argv[3]), sys.argv[4:]) as bench:
+        server, table = cluster.wait_for_first_commit(bench)
+        command = ["java", "-Xmx1g", "-cp", archive / "lib/*", DIRECTORY / "CatalogProbe.java"]
+        command += [server["http_endpoint"] + "/iceberg", table]
+        with (
+            open(output / "calls.csv", "w") as log,
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, text=True) as probe,
+        ):
+            origin, phases = run_phases(cluster, server, table, probe)
+            bench.wait()
+    shutil.rmtree(output / "cluster/storage-0", ignore_errors=True)
+    with open(output / "calls.csv") as call_lines, open(output / "series.csv") as series_lines:
+        calls = list(csv.reader(call_lines))
+        appends = [row for row in csv.DictReader(series_lines) if row["kind"] == "append"]
+    for name, phase in phases.items():
+        add_calls(phase, calls, origin)
+        add_appends(phase, appends)
+        print(json.dumps({"phase": name} | phase))
     sys.exit(bench.returncode)
 
 

@@ -10,15 +10,25 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.GenericDeleteFilter;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.Tasks;
 
 /** Iceberg's own client, which loads the table over REST and plans one streamed day each time. */
 public record Dashboards(Deployment deployment, Settings settings) implements Assignment {
@@ -26,6 +36,8 @@ public record Dashboards(Deployment deployment, Settings settings) implements As
 
   /** One plan in this many also reads the rows of one user. */
   private static final int PLANS_PER_QUERY = 1000;
+
+  private static final int READER_COUNT = 16;
 
   @Override
   public List<Consumer<Recorder>> prepareTasks() {
@@ -75,16 +87,43 @@ public record Dashboards(Deployment deployment, Settings settings) implements As
     RowRange rows = new Job(settings, Job.Kind.JAVA_WRITER, writerIndex).getBatchRows(0);
     Expression isDay = Expressions.equal("day", rows.getDay(0));
     Table table = catalog.loadTable(TableIdentifier.of("default", Deployment.TABLE));
-    long snapshotId = table.currentSnapshot().snapshotId();
-    try (CloseableIterable<?> results =
-        readsRows(number)
-            ? IcebergGenerics.read(table)
-                .useSnapshot(snapshotId)
-                .select("user_id", "day", "revision")
-                .where(Expressions.and(isDay, Expressions.equal("user_id", rows.getUserId(0))))
-                .build()
-            : table.newScan().useSnapshot(snapshotId).filter(isDay).planFiles()) {
-      results.forEach(unused -> {});
+    TableScan scan =
+        table.newScan().useSnapshot(table.currentSnapshot().snapshotId()).filter(isDay);
+    if (readsRows(number)) {
+      readRows(
+          scan.select("user_id", "day", "revision")
+              .filter(Expressions.equal("user_id", rows.getUserId(0))));
+      return;
+    }
+    try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
+      tasks.forEach(unused -> {});
+    }
+  }
+
+  /** Reads files concurrently, as engines do. {@code IcebergGenerics} opens one at a time. */
+  private static void readRows(TableScan scan) throws IOException {
+    ExecutorService readers = Executors.newFixedThreadPool(READER_COUNT);
+    try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
+      Tasks.foreach(tasks)
+          .executeWith(readers)
+          .run(task -> readFile(scan, task), IOException.class);
+    } finally {
+      readers.shutdown();
+    }
+  }
+
+  private static void readFile(TableScan scan, FileScanTask task) throws IOException {
+    FileIO io = scan.table().io();
+    GenericDeleteFilter deletes =
+        new GenericDeleteFilter(io, task, scan.table().schema(), scan.schema());
+    Schema schema = deletes.requiredSchema();
+    try (CloseableIterable<Record> records =
+        Parquet.read(io.newInputFile(task.file()))
+            .project(schema)
+            .filter(task.residual())
+            .createReaderFunc(fileSchema -> GenericParquetReaders.buildReader(schema, fileSchema))
+            .build()) {
+      deletes.filter(records).forEach(unused -> {});
     }
   }
 }
