@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String TABLE = "warm_up";
-  private static final Duration TIME_LIMIT = Duration.ofMillis(2500);
+  private static final Duration TIME_LIMIT = Duration.ofMillis(3500);
+  private static final Duration STORAGE_REQUEST_INTERVAL = Duration.ofMillis(30);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_COMMIT_COUNT = 8_000;
   private static final int CLIENT_COUNT = 16;
@@ -50,12 +51,24 @@ final class WarmUp {
 
   /** Writes nothing to {@code warehouse}. A failure only makes the first requests slower. */
   static void runWarmUp(ObjectStore warehouse, Scheduler scheduler) throws IOException {
+    boolean isCompiled = COMPILED.getAndSet(true);
+    long endNanos = scheduler.getNanoTime() + (isCompiled ? 0 : TIME_LIMIT.toNanos());
     for (int index = 0; index < STORAGE_CONNECTION_COUNT; index++) {
-      var unused = warehouse.getObject(TABLE + "/log_hint");
+      var unused =
+          Futures.repeatStep(
+              () ->
+                  warehouse
+                      .getObject(TABLE + "/log_hint")
+                      .thenCombine(
+                          scheduler.completeAfter(STORAGE_REQUEST_INTERVAL),
+                          (hint, elapsed) -> scheduler.getNanoTime() - endNanos < 0));
     }
-    if (COMPILED.getAndSet(true)) {
-      return;
+    if (!isCompiled) {
+      serveMemoryTable(scheduler, endNanos);
     }
+  }
+
+  private static void serveMemoryTable(Scheduler scheduler, long endNanos) throws IOException {
     ObjectStore memory = new MemoryObjectStore(scheduler::getWallTime);
     try (TableServer server =
             TableServer.startServer(
@@ -78,7 +91,6 @@ final class WarmUp {
           catalog
               .createTable(TABLE, TableDefinition.parseText("id bigint, tag string", "tag"))
               .getAsync();
-      long endNanos = scheduler.getNanoTime() + TIME_LIMIT.toNanos();
       AtomicLong batchNumber = new AtomicLong();
       Futures.collectResults(
               IntStream.range(0, CLIENT_COUNT)

@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import io.tablelog.client.Committed;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.StorageException;
 import io.tablelog.verification.CheckedTable.PreparedAppend;
@@ -108,6 +111,28 @@ class BusyServerTest extends ScenarioTest {
     List<Node> writers = recordLogWriters(Duration.ofSeconds(3));
     assertThat(writers).isNotEmpty().containsOnly(writers.get(0));
     assertThat(stopStreams()).isLessThan(Duration.ofSeconds(26));
+  }
+
+  /** It would otherwise commit its whole load through the winner's inbox, and never recover. */
+  @Test
+  void redirectsTheLargerBacklogOfAServerThatKeepsLosing() {
+    startStreams();
+    Node committer = findCommitter();
+    Cluster.Server loser =
+        Iterables.find(cluster.servers.values(), server -> !server.node().equals(committer));
+    storage.extraLatency =
+        request -> request.node().equals(loser.node()) ? Duration.ofMillis(100) : Duration.ZERO;
+    CommitRequest.Builder request = CommitRequest.newBuilder().setTable(Cluster.TABLE);
+    request.getRecordBuilder().getOpenLeaseBuilder().setOwner("writer").setTimeoutMs(60_000);
+    List<CompletableFuture<CommitResponse>> responses = new ArrayList<>();
+
+    for (int index = 0; index < 1200; index++) {
+      responses.add(loser.engines().submitCommit(request.setAcceptsRedirect(index >= 600).build()));
+      loop.advanceTime(Duration.ofMillis(5));
+    }
+
+    assertThat(responses.get(1190))
+        .isCompletedWithValueMatching(CommitResponse::hasRedirectAddress);
   }
 
   @Test

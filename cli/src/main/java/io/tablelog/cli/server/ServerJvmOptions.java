@@ -81,6 +81,8 @@ public final class ServerJvmOptions {
     if (userOptions.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
       // On a small machine the JVM would choose the serial collector, whose pauses cause failovers.
       options.add("-XX:+UseG1GC");
+      // The default goal of 200 ms is the clients' whole silence timeout.
+      options.add("-XX:MaxGCPauseMillis=50");
     }
     if (userOptions.stream().noneMatch(HEAP_OPTION.asMatchPredicate())) {
       long shareMib = (long) ((memoryMib - FIXED_OVERHEAD_MIB) * HEAP_SHARE);

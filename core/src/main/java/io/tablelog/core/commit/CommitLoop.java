@@ -220,7 +220,7 @@ public final class CommitLoop {
    */
   private boolean delegateRound(Round round, TableState state, LogObject head) {
     boolean acceptsOffer = pacing.acceptsOffer(head);
-    if (!acceptsOffer && !pacing.isStarvedByServer()) {
+    if (pacing.keepsBacklog() || (!acceptsOffer && !pacing.isStarvedByServer())) {
       return false;
     }
     boolean expectsReceipts =

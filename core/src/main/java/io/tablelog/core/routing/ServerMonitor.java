@@ -208,9 +208,7 @@ final class ServerMonitor {
     }
   }
 
-  /**
-   * Reports that requests wait for the server's window, so that a silence is probably only load.
-   */
+  /** Reports that the server has a backlog, so that a silence is probably only load. */
   synchronized void recordBacklog() {
     timeoutFactor = MAX_TIMEOUT_FACTOR;
     stableSinceNanos = scheduler.getNanoTime();
@@ -305,8 +303,8 @@ final class ServerMonitor {
     pinging = false;
     if (current.health() == Health.UNREACHABLE) {
       recordReturn(Health.RECOVERING);
+      recordBacklog();
     }
-
     recordAnswer();
   }
 

@@ -340,6 +340,22 @@ class ServerRouterTest {
   }
 
   @Test
+  void allowsALongerSilenceWhileCommitsWaitForTheWindow() {
+    servers.get(0).window = 10;
+    servers.get(1).redirectTo(addresses.get(0));
+    assertThat(commitWithin(65)).isEqualTo(0);
+    var unused = Stream.generate(() -> service.submitCommit(COMMIT)).limit(1000).toList();
+    scheduler.runFor(Duration.ofMillis(100));
+    servers.get(0).paused = true;
+
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(servers.get(1).commits).allMatch(copy -> copy.getSilentServersCount() == 0);
+
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(servers.get(1).commits).anyMatch(copy -> copy.getSilentServersCount() == 1);
+  }
+
+  @Test
   void keepsABacklogBeyondTheAdvertisedWindowInTheClientButNotARenewal() {
     servers.get(0).window = 10;
     assertThat(commitWithin(65)).isEqualTo(0);

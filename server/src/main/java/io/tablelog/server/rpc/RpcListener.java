@@ -36,6 +36,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** Serves the table service over gRPC. */
 public final class RpcListener {
@@ -44,6 +46,17 @@ public final class RpcListener {
   private static final int MAX_CONTROL_BYTE_COUNT = 1024;
   private static final Duration MIN_KEEP_ALIVE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
+
+  /**
+   * Warns with a stack trace, on a transport thread, whenever a cancellation crosses a response. A
+   * failover cancels thousands of calls. The field keeps the level from being garbage collected.
+   */
+  private static final Logger STREAM_ERROR_LOG =
+      Logger.getLogger(NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
+
+  static {
+    STREAM_ERROR_LOG.setLevel(Level.SEVERE);
+  }
 
   private final MutableHandlerRegistry handlers = new MutableHandlerRegistry();
   private final Supplier<AccessPolicy> policy;
