@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.FileSet;
@@ -8,9 +9,11 @@ import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,9 @@ final class PendingFiles {
   // The difference between the staged and the current files.
   private final NavigableSet<DataFile> withdrawn = new TreeSet<>();
   private final NavigableSet<DataFile> unstaged = new TreeSet<>();
+
+  /** The logged forms of unstaged files, so that an attempt in a hold does not fetch them again. */
+  private final Map<DataFile, DataFile> descriptions = new ConcurrentSkipListMap<>();
 
   PendingFiles(Supplier<PartWriter> createWriter) {
     this.createWriter = createWriter;
@@ -86,14 +92,20 @@ final class PendingFiles {
         || estimateAmendedByteCount() > maxAmendedByteCount) {
       withdrawn.clear();
       unstaged.clear();
+      descriptions.clear();
       staged =
           Futures.callOperation(() -> describeFiles.apply(listFiles()))
               .thenCompose(described -> StagedFiles.stageFiles(described, createWriter.get()));
     }
     NavigableSet<DataFile> withdrawnNow = new TreeSet<>(withdrawn);
+    List<DataFile> unstagedNow = List.copyOf(unstaged);
     return staged.thenCombine(
-        describeFiles.apply(List.copyOf(unstaged)),
-        (base, added) -> base.amendSet(withdrawnNow, added));
+        describeFiles.apply(
+            unstagedNow.stream().map(file -> descriptions.getOrDefault(file, file)).toList()),
+        (base, added) -> {
+          Streams.forEachPair(unstagedNow.stream(), added.stream(), descriptions::put);
+          return base.amendSet(withdrawnNow, added);
+        });
   }
 
   private long estimateAmendedByteCount() {

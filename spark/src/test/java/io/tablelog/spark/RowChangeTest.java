@@ -13,6 +13,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** MERGE, UPDATE and DELETE with unusual sources, conditions and values. */
@@ -77,6 +78,44 @@ class RowChangeTest extends SparkFixture {
     assertThat(NEXT_KEY.getAndSet(0)).isEqualTo(2);
     runSql("DELETE FROM t WHERE " + condition.formatted(CHANGING_KEYS));
     assertCounts(6, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE a SET v = run_hook(v) + 1 | null,1,11 x,2,21
+          DELETE FROM a WHERE run_hook(v) = 10 | x,2,20
+          UPDATE a SET v = 0 WHERE run_hook(id) NOT IN (SELECT id FROM range(1)) | null,1,0 x,2,0
+          MERGE INTO a USING (SELECT id, run_hook(id) v FROM range(2, 4)) s ON a.id = s.id \
+          WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT * | null,1,10 x,2,2 null,3,3
+          """)
+  void keepsTheValuesOfAConcurrentlyAddedColumn(String statement, String expectedRows) {
+    runSql("CREATE TABLE a (id BIGINT, v BIGINT)", "INSERT INTO a VALUES (1, 10)");
+    List<Runnable> changes =
+        List.of(
+            runConcurrently("ALTER TABLE a ADD COLUMN note STRING"),
+            runConcurrently("INSERT INTO a VALUES (2, 20, 'x')"));
+    registerHook(() -> changes.forEach(Runnable::run));
+    runSql(statement);
+    assertThat(queryRows("SELECT note, id, v FROM a"))
+        .containsExactlyInAnyOrder(expectedRows.split(" "));
+  }
+
+  @Test
+  void refusesAMergeWhoseSourceHasAConcurrentlyAddedColumn() {
+    runSql("CREATE TABLE a (id BIGINT)");
+    List<Runnable> changes =
+        List.of(
+            runConcurrently("ALTER TABLE a ADD COLUMN note STRING"),
+            runConcurrently("INSERT INTO a VALUES (0, 'x')"));
+    registerHook(() -> changes.forEach(Runnable::run));
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "MERGE INTO a USING (SELECT run_hook(id) id, 'y' note FROM range(1)) s ON a.id = s.id WHEN NOT MATCHED THEN INSERT *"))
+        .hasMessageContaining("run it again");
   }
 
   @Test

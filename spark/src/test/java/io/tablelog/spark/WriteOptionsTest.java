@@ -89,16 +89,23 @@ class WriteOptionsTest extends SparkFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "shuffle, true",
-    "replaceWhere, p = 'a'",
-    "replaceWhere, id > 4",
-    "overwrite-mode, dynamic"
+    "shuffle, true, 9",
+    "replaceWhere, p = 'a', 2 3 4 9",
+    "replaceWhere, id > 4, 1 2 3 4 9",
+    "overwrite-mode, dynamic, 2 3 4 9"
   })
-  void refusesAnOverwriteThatMissedAConcurrentAppend(String key, String value) {
-    registerHook(runConcurrently("INSERT INTO t VALUES (5, 'a')"));
+  void overwritesTheRowsOfAConcurrentAppend(String key, String value, String expectedIds) {
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 'a'), (4, 'z')"));
     DataFrameWriter<Row> writer =
         spark.sql("SELECT run_hook(id), 'a' FROM range(9, 10)").write().mode("overwrite");
-    assertThatThrownBy(() -> writer.option(key, value).insertInto("t"))
+    writer.option(key, value).insertInto("t");
+    assertIds(expectedIds.split(" "));
+  }
+
+  @Test
+  void refusesAnOverwriteWhoseQueryMissedAConcurrentAppend() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 'a')"));
+    assertThatThrownBy(() -> runSql("INSERT OVERWRITE t SELECT run_hook(id) + 10, p FROM t"))
         .isInstanceOf(CommitConflictException.class);
     assertIds("1", "2", "3", "5");
   }

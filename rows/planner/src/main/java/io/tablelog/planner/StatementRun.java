@@ -120,6 +120,10 @@ final class StatementRun {
     for (int passCount = 1; ; passCount++) {
       boolean isLastPass = passCount >= policy.maxRoundCount();
       if (isLastPass || !delays.isStillConverging()) {
+        if (passCount > 1 && !transaction.isHolding()) {
+          // Leaves room for the last round's files, so that no list is staged during a hold.
+          transaction.stageFiles();
+        }
         try {
           Committed committed =
               batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);

@@ -14,6 +14,7 @@ import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 
 /** One attempt at a row change whose expressions need nothing but a target row and a source row. */
 public final class SparkStatement implements Statement {
@@ -29,6 +30,16 @@ public final class SparkStatement implements Statement {
   public SparkStatement(
       TableVersion target,
       RowChange analyzedChange,
+      ReadSet otherReads,
+      List<DataFile> addedFiles) {
+    this(target, analyzedChange, Predicates.alwaysTrue(), otherReads, addedFiles);
+  }
+
+  /** The change applies only to files that may match {@code fileFilter}. */
+  private SparkStatement(
+      TableVersion target,
+      RowChange analyzedChange,
+      Predicate fileFilter,
       ReadSet otherReads,
       List<DataFile> addedFiles) {
     RowChange change = ExpressionOptimizer.optimizeExpressions(analyzedChange);
@@ -48,12 +59,20 @@ public final class SparkStatement implements Statement {
             .map(unused -> new SparkSource(change, keys, matchable, otherReads::planQuery));
     this.selection =
         new Selection(
-            selectable,
+            Predicates.and(fileFilter, selectable),
             selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse()),
             change.notMatchedBySource().stream().allMatch(Clause::deletesRow));
     this.otherReads = otherReads;
     this.altersSchema = !target.pendingChanges().isEmpty();
     this.addedFiles = addedFiles;
+  }
+
+  /** Returns a statement that replaces the files of the partitions that match {@code predicate}. */
+  public static SparkStatement ofPartitionOverwrite(
+      TableVersion target, Predicate predicate, ReadSet otherReads, List<DataFile> addedFiles) {
+    RowChange deleteAll =
+        RowChange.ofDeletion(new RowCondition(target.getSchema(), Literal.TrueLiteral()));
+    return new SparkStatement(target, deleteAll, predicate, otherReads, addedFiles);
   }
 
   @Override

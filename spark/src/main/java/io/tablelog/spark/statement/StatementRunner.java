@@ -73,21 +73,26 @@ public final class StatementRunner {
   }
 
   private Statement prepareAttempt(Transaction transaction) {
-    target.applySchemaChanges(transaction);
-    ReadSet reads = ReadSet.createEmpty(target);
+    Snapshot snapshot = transaction.getSnapshot();
+    AddedColumns addedColumns = new AddedColumns(target, snapshot.getDefinition().getSchema());
+    TableVersion version = addedColumns.canExtend(command) ? target.withSnapshot(snapshot) : target;
+    version.applySchemaChanges(transaction);
+    ReadSet reads = ReadSet.createEmpty(version);
     reads.addUnchangedReads(microBatchReads);
     // The source and the clauses are optimized separately, but must agree on the current time.
-    LogicalPlan fixedCommand =
-        ComputeCurrentTime.apply(useCachedSource(moveToSnapshot(transaction.getSnapshot())));
+    LogicalPlan fixedCommand = ComputeCurrentTime.apply(useCachedSource(moveToSnapshot(snapshot)));
     RowChange change =
         Subqueries.substituteConstants(
-            Commands.convertCommand(fixedCommand, target.getSchema()), reads);
+            addedColumns.extendChange(Commands.convertCommand(fixedCommand, target.getSchema())),
+            reads);
     return new SparkStatement(
-        target, decomposeChange(change, transaction.getSnapshot().getVersion()), reads, List.of());
+        version,
+        decomposeChange(change, version.getSchema(), snapshot.getVersion()),
+        reads,
+        List.of());
   }
 
-  private RowChange decomposeChange(RowChange change, long readVersion) {
-    Schema schema = target.getSchema();
+  private RowChange decomposeChange(RowChange change, Schema schema, long readVersion) {
     if (!PrecomputedChange.isRequired(change, schema)) {
       return change;
     }

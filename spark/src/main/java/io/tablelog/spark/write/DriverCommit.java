@@ -14,8 +14,6 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.RowChangeJob;
 import io.tablelog.planner.engine.Statement;
-import io.tablelog.spark.engine.RowChange;
-import io.tablelog.spark.engine.SparkStatement;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
@@ -49,10 +47,6 @@ final class DriverCommit {
                     : reads.beginTransaction());
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
     write.setOperation(operation);
-    // The planner of other replacements follows their rows through a compaction.
-    if (replacement instanceof Replacement.WholeFiles && write instanceof Transaction transaction) {
-      transaction.declareRewrite(replacement.getScope());
-    }
   }
 
   /** Ends the commit without blocking. It may be called repeatedly. */
@@ -84,35 +78,18 @@ final class DriverCommit {
 
   private Committed sendCommit(List<DataFile> files, Optional<BatchId> batch) {
 
-    if (replacement instanceof Replacement.MatchingRows rows) {
-      return deleteAndCommit(rows, files, batch);
-    }
-    List<DataFile> removedFiles = List.of();
-    if (replacement instanceof Replacement.WholeFiles wholeFiles
-        && write instanceof Transaction transaction) {
-      removedFiles = wholeFiles.findFiles(transaction, files);
-      transaction.removeFiles(removedFiles);
+    if (replacement != null && write instanceof Transaction transaction) {
+      try (Statement statement = replacement.createStatement(target, reads, files)) {
+        JobResult result =
+            RowChangeJob.commitStatement(
+                transaction, statement, RedoPolicy.DEFAULT, batch.orElse(null));
+        return new Committed(result.version(), result.duplicate(), result.undone());
+      }
     }
     write.addFiles(files);
-    if (files.isEmpty()
-        && removedFiles.isEmpty()
-        && batch.isEmpty()
-        && target.pendingChanges().isEmpty()) {
+    if (files.isEmpty() && batch.isEmpty() && target.pendingChanges().isEmpty()) {
       return new Committed(target.snapshot().getVersion(), false);
     }
     return batch.map(write::commitBatch).orElseGet(write::commitWithoutBatchId);
-  }
-
-  private Committed deleteAndCommit(
-      Replacement.MatchingRows rows, List<DataFile> files, Optional<BatchId> batch) {
-    // With this read, the overwrite fails instead of deleting rows that were appended meanwhile.
-    reads.addRead(target, rows.scope());
-    try (Statement deletion =
-        new SparkStatement(target, RowChange.ofDeletion(rows.condition()), reads, files)) {
-      JobResult result =
-          RowChangeJob.commitStatement(
-              (Transaction) write, deletion, RedoPolicy.DEFAULT, batch.orElse(null));
-      return new Committed(result.version(), result.duplicate());
-    }
   }
 }

@@ -21,10 +21,7 @@ final class Overwrites {
                     .getPartitionFieldIds()
                     .containsAll(predicate.bindToSchema(target.getCommittedSchema()).getFieldIds()))
         .<Replacement>map(Replacement.MatchingFiles::new)
-        .orElseGet(
-            () ->
-                new Replacement.MatchingRows(
-                    condition, condition.convertConservatively(target.getCommittedSchema())));
+        .orElseGet(() -> new Replacement.MatchingRows(condition));
   }
 
   /**

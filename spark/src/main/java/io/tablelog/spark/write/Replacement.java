@@ -1,70 +1,58 @@
 package io.tablelog.spark.write;
 
-import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Value;
+import io.tablelog.planner.engine.Statement;
 import io.tablelog.spark.convert.RowCondition;
+import io.tablelog.spark.engine.RowChange;
+import io.tablelog.spark.engine.SparkStatement;
+import io.tablelog.spark.read.ReadSet;
+import io.tablelog.spark.session.TableVersion;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The rows that an overwrite removes. */
 sealed interface Replacement {
 
-  /** Returns a predicate that covers the rows, as far as they are known before the write. */
-  Predicate getScope();
+  /** Returns the statement that deletes the rows and adds {@code files}. */
+  Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files);
 
-  /** A replacement that reads no data file. */
-  sealed interface WholeFiles extends Replacement {
-    /** Returns the files to remove, and records the reads that determine them. */
-    List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles);
-  }
-
-  /** The rows that match any condition. The row-change planner deletes them. */
-  record MatchingRows(RowCondition condition, Predicate scope) implements Replacement {
+  /** The rows that match any condition. */
+  record MatchingRows(RowCondition condition) implements Replacement {
     @Override
-    public Predicate getScope() {
-      return scope;
+    public Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files) {
+      return new SparkStatement(target, RowChange.ofDeletion(condition), reads, files);
     }
   }
 
   /** The rows that match a predicate that selects whole files. */
-  record MatchingFiles(Predicate predicate) implements WholeFiles {
+  record MatchingFiles(Predicate predicate) implements Replacement {
     @Override
-    public Predicate getScope() {
-      return predicate;
-    }
-
-    @Override
-    public List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles) {
-      return transaction.scanFiles(predicate);
+    public Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files) {
+      return SparkStatement.ofPartitionOverwrite(target, predicate, reads, files);
     }
   }
 
   /** The partitions that the write has rows for. */
-  record WrittenPartitions() implements WholeFiles {
+  record WrittenPartitions() implements Replacement {
     @Override
-    public Predicate getScope() {
-      return Predicates.alwaysFalse();
-    }
-
-    @Override
-    public List<DataFile> findFiles(Transaction transaction, List<DataFile> writtenFiles) {
-      List<Field> fields = transaction.getDefinition().getPartitionFields();
-      if (fields.isEmpty()) {
-        // As in Delta Lake, the mode applies only to partitioned tables, even for an empty write.
-        return transaction.scanFiles(Predicates.alwaysTrue());
-      }
-      return transaction.scanFiles(
-          Predicates.or(
-              writtenFiles.stream()
-                  .map(DataFile::getPartition)
-                  .distinct()
-                  .map(partition -> createPredicate(fields, partition))
-                  .toList()));
+    public Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files) {
+      List<Field> fields = target.getDefinition().getPartitionFields();
+      // As in Delta Lake, the mode applies only to partitioned tables, even for an empty write.
+      Predicate predicate =
+          fields.isEmpty()
+              ? Predicates.alwaysTrue()
+              : Predicates.or(
+                  files.stream()
+                      .map(DataFile::getPartition)
+                      .distinct()
+                      .map(partition -> createPredicate(fields, partition))
+                      .toList());
+      return SparkStatement.ofPartitionOverwrite(target, predicate, reads, files);
     }
 
     private static Predicate createPredicate(List<Field> fields, Partition partition) {
