@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -157,6 +158,16 @@ public final class AsyncTransaction {
 
   public void setOperation(String operation) {
     commit.setOperation(operation);
+  }
+
+  public CompletableFuture<Optional<Committed>> findDuplicate(BatchId batch) {
+    return Failures.callTranslated(
+        () ->
+            new BatchHistory(session)
+                .findDuplicate(
+                    TableSession.selectAtLeast(getSnapshot().getVersion()),
+                    batch,
+                    commit.getOperation()));
   }
 
   public CompletableFuture<Void> declareRewrite(Predicate predicate) {

@@ -61,7 +61,13 @@ final class BatchHistory {
   }
 
   CompletableFuture<Optional<Committed>> findDuplicate(BatchId batch, String operation) {
-    return lookUpBatch(batch)
+    return findDuplicate(ReadRequest.newBuilder(), batch, operation);
+  }
+
+  /** Searches the version that {@code selection} names. */
+  CompletableFuture<Optional<Committed>> findDuplicate(
+      ReadRequest.Builder selection, BatchId batch, String operation) {
+    return lookUpBatch(selection, batch)
         .thenCompose(
             response ->
                 findDuplicate(session.getService(), session.getName(), response, batch, operation));
@@ -83,8 +89,12 @@ final class BatchHistory {
   }
 
   private CompletableFuture<ReadResponse> lookUpBatch(BatchId batch) {
-    return session.sendRead(
-        ReadRequest.newBuilder().setBatch(batch.toKey(session.getIncarnation())));
+    return lookUpBatch(ReadRequest.newBuilder(), batch);
+  }
+
+  private CompletableFuture<ReadResponse> lookUpBatch(
+      ReadRequest.Builder selection, BatchId batch) {
+    return session.sendRead(selection.setBatch(batch.toKey(session.getIncarnation())));
   }
 
   /** Returns the duplicate of {@code batch} in {@code version}, unless its operation differs. */

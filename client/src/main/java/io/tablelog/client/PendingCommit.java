@@ -80,6 +80,10 @@ final class PendingCommit {
     this.operation = operation;
   }
 
+  synchronized String getOperation() {
+    return operation;
+  }
+
   void setPreviewListener(Consumer<List<DataFile>> listener) {
     previewListener = listener;
   }

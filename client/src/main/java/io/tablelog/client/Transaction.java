@@ -8,6 +8,7 @@ import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -134,6 +135,14 @@ public final class Transaction implements TableWrite {
    */
   public void reserveRewrites(Predicate predicate, Duration duration) {
     Blocking.awaitResult(transaction.reserveRewrites(predicate, duration));
+  }
+
+  /**
+   * Like {@link Table#findDuplicate} for this transaction's operation, but without a round trip to
+   * the store. It may miss a commit after the read version.
+   */
+  public Optional<Committed> findDuplicate(BatchId batch) {
+    return Blocking.awaitResult(transaction.findDuplicate(batch));
   }
 
   /**

@@ -2,9 +2,11 @@ package io.tablelog.jobs;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A job on an existing table, which starts again if its lease or its schema becomes invalid. */
@@ -31,13 +33,9 @@ public abstract class TableJob extends Job {
 
   @Override
   public final JobResult commitBatch(BatchId batch) {
-    if (detectsDuplicates()) {
-      return runWithRetries(batch);
-    }
-    return table
-        .findDuplicate(batch, operation)
-        .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
-        .orElseGet(() -> runWithRetries(batch));
+    Optional<Committed> duplicate =
+        findsDuplicates() ? Optional.empty() : table.findDuplicate(batch, operation);
+    return duplicate.map(TableJob::describeDuplicate).orElseGet(() -> runWithRetries(batch));
   }
 
   @Override
@@ -66,6 +64,15 @@ public abstract class TableJob extends Job {
   /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */
   protected boolean redoesConflicts() {
     return false;
+  }
+
+  /** Returns whether {@link #runAttempt} looks up the batch itself, before it does any work. */
+  protected boolean findsDuplicates() {
+    return false;
+  }
+
+  protected static JobResult describeDuplicate(Committed duplicate) {
+    return JobResult.createResult(duplicate, List.of(), List.of(), 0);
   }
 
   /** Does all the work under a new lease and the newest schema, and commits it. */

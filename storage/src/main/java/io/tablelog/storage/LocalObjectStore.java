@@ -1,5 +1,6 @@
 package io.tablelog.storage;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -71,9 +72,13 @@ public final class LocalObjectStore implements ObjectStore {
           ObjectKeys.validateRange(key, offset, length);
           return requireObject(
               key,
-              (channel, attributes) ->
-                  Channels.newInputStream(channel.position(Math.min(offset, channel.size())))
-                      .readNBytes(length));
+              (channel, attributes) -> {
+                long start = Math.min(offset, channel.size());
+                byte[] bytes = new byte[(int) Math.min(length, channel.size() - start)];
+                new DataInputStream(Channels.newInputStream(channel.position(start)))
+                    .readFully(bytes);
+                return bytes;
+              });
         });
   }
 

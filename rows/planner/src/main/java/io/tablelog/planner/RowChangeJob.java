@@ -14,7 +14,6 @@ import io.tablelog.planner.engine.Statement;
 import io.tablelog.planner.source.MaterializedSource;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,7 @@ public final class RowChangeJob extends TableJob {
   public static JobResult commitStatement(
       Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     try {
-      return runStatement(transaction, statement, policy, batch, Optional::empty);
+      return runStatement(transaction, statement, policy, batch);
     } catch (StaleSourceException e) {
       throw e.toConflict("Run the statement again.");
     }
@@ -64,18 +63,24 @@ public final class RowChangeJob extends TableJob {
   }
 
   @Override
+  protected boolean findsDuplicates() {
+    return true;
+  }
+
+  @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
     try (Transaction transaction = table.beginTransaction()) {
       transaction.setOperation(operation);
+      // Opening the lease has confirmed the head, so this lookup needs no request to the store.
+      Optional<Committed> duplicate =
+          Optional.ofNullable(batch).flatMap(transaction::findDuplicate);
+      if (duplicate.isPresent()) {
+        return describeDuplicate(duplicate.get());
+      }
       Reruns reruns = new Reruns(transaction, policy);
       while (true) {
         try (Statement statement = statementFactory.apply(transaction)) {
-          return runStatement(
-              transaction,
-              statement,
-              policy,
-              batch,
-              () -> batch == null ? Optional.empty() : table.findDuplicate(batch, operation));
+          return runStatement(transaction, statement, policy, batch);
         } catch (StaleSourceException e) {
           reruns.prepareRerun(e);
         }
@@ -84,15 +89,10 @@ public final class RowChangeJob extends TableJob {
   }
 
   private static JobResult runStatement(
-      Transaction transaction,
-      Statement statement,
-      RedoPolicy policy,
-      @Nullable BatchId batch,
-      Supplier<Optional<Committed>> findDuplicate) {
+      Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     Execution execution = new HoldAwareExecution(statement.getExecution(), transaction);
     try (var source = MaterializedSource.materializeSource(statement, execution, transaction)) {
-      return new StatementRun(transaction, statement, execution, source, policy)
-          .runRounds(batch, findDuplicate);
+      return new StatementRun(transaction, statement, execution, source, policy).runRounds(batch);
     }
   }
 }

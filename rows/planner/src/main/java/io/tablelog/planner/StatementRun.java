@@ -27,7 +27,6 @@ import io.tablelog.planner.task.StatementPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,12 +95,11 @@ final class StatementRun {
    * Runs rounds until the statement commits.
    *
    * @param batch null to commit without a batch id
-   * @param findDuplicate returns the commit of a concurrent run of the batch
    * @throws CommitConflictException if the policy allows no further round
    * @throws SchemaChangedException if the statement must be prepared for another definition
    * @throws StaleSourceException if the statement must read its source again
    */
-  JobResult runRounds(@Nullable BatchId batch, Supplier<Optional<Committed>> findDuplicate) {
+  JobResult runRounds(@Nullable BatchId batch) {
     if (!otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
       transaction.recordRead(statement.getOtherReads());
     }
@@ -141,7 +139,9 @@ final class StatementRun {
       collectBacklog();
       // The commit of a concurrent run changes the same rows, so this run would redo all of them.
       Optional<Committed> duplicate =
-          delays.fitsDriver(backlog) ? Optional.empty() : findDuplicate.get();
+          batch == null || delays.fitsDriver(backlog)
+              ? Optional.empty()
+              : transaction.findDuplicate(batch);
       if (duplicate.isPresent()) {
         return edits.createResult(duplicate.get(), result.getRoundCount());
       }

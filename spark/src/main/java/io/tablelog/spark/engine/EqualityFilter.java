@@ -10,18 +10,21 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Discards the rows of a batch that fail an equality or an IN list among a predicate's conjuncts.
+ * Discards most rows of a batch that fail an equality or an IN list among a predicate's conjuncts.
  * Spark generates new code for each statement, which is slow until the JVM has compiled it, so a
  * selective DELETE should show it few rows.
  */
 record EqualityFilter(List<BoundPredicate.In> conjuncts) implements Serializable {
   static final EqualityFilter NONE = new EqualityFilter(List.of());
 
+  private static final int HASH_BIT_COUNT = 1 << 16;
+
   static EqualityFilter of(BoundPredicate predicate) {
     List<BoundPredicate.In> conjuncts = new ArrayList<>();
     for (BoundPredicate conjunct :
         predicate instanceof BoundPredicate.And and ? and.children() : List.of(predicate)) {
-      if (conjunct instanceof BoundPredicate.In in && !in.negated()) {
+      // Equal floating-point values may have different hashes.
+      if (conjunct instanceof BoundPredicate.In in && !in.negated() && !in.floatingPoint()) {
         conjuncts.add(in);
       }
     }
@@ -45,35 +48,27 @@ record EqualityFilter(List<BoundPredicate.In> conjuncts) implements Serializable
     return rowCount;
   }
 
+  /** Tests one bit for each row, because a search would mispredict a branch for most rows. */
   private static int retainRows(
-      ScalarVector column, List<Value> sortedValues, int[] rowIndexes, int rowCount) {
-    if (sortedValues.size() >= rowCount) {
+      ScalarVector column, List<Value> values, int[] rowIndexes, int rowCount) {
+    if (values.size() >= rowCount) {
       return rowCount;
     }
-    ScalarVector values = ScalarVector.createVector(column.getType());
-    sortedValues.forEach(value -> values.appendObject(value.toObject(column.getType())));
+    ScalarVector vector = ScalarVector.createVector(column.getType());
+    long[] hashBits = new long[HASH_BIT_COUNT / Long.SIZE];
+    for (int index = 0; index < values.size(); index++) {
+      vector.appendObject(values.get(index).toObject(column.getType()));
+      int bit = vector.hashValue(index) & (HASH_BIT_COUNT - 1);
+      hashBits[bit / Long.SIZE] |= 1L << bit;
+    }
     int retainedCount = 0;
     for (int index = 0; index < rowCount; index++) {
       int row = rowIndexes[index];
-      if (!column.isNull(row) && containsValue(values, column, row)) {
+      int bit = column.hashValue(row) & (HASH_BIT_COUNT - 1);
+      if ((hashBits[bit / Long.SIZE] & (1L << bit)) != 0 && !column.isNull(row)) {
         rowIndexes[retainedCount++] = row;
       }
     }
     return retainedCount;
-  }
-
-  private static boolean containsValue(ScalarVector sortedValues, ScalarVector column, int row) {
-    for (int low = 0, high = sortedValues.getSize(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      int order = column.compareValues(row, sortedValues, middle);
-      if (order == 0) {
-        return true;
-      } else if (order < 0) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return false;
   }
 }

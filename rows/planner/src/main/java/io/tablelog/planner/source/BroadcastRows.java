@@ -66,10 +66,16 @@ final class BroadcastRows implements SourceRows {
   @Override
   public <T extends Serializable> List<Assignment<T>> assignLookups(
       List<List<T>> groups, KeyScanner<T> scanner) {
+    SerializableSupplier<TaskSource> source = shareIndex();
+    return groups.stream().map(inputs -> new Assignment<>(inputs, source)).toList();
+  }
+
+  private SerializableSupplier<TaskSource> shareIndex() {
+    if (block.rows.getRowCount() == 0) {
+      return () -> TaskSource.ofLookup(SourceIndex.EMPTY);
+    }
     SerializableSupplier<IndexedBlock> shared = broadcast.get();
-    return groups.stream()
-        .map(inputs -> new Assignment<>(inputs, () -> TaskSource.ofLookup(shared.get().getIndex())))
-        .toList();
+    return () -> TaskSource.ofLookup(shared.get().getIndex());
   }
 
   @Override
