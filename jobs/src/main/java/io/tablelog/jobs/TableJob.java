@@ -34,7 +34,7 @@ public abstract class TableJob extends Job {
   @Override
   public final JobResult commitBatch(BatchId batch) {
     Optional<Committed> duplicate =
-        findsDuplicates() ? Optional.empty() : table.findDuplicate(batch, operation);
+        detectsDuplicates() ? Optional.empty() : table.findDuplicate(batch, operation);
     return duplicate.map(TableJob::describeDuplicate).orElseGet(() -> runWithRetries(batch));
   }
 
@@ -56,18 +56,13 @@ public abstract class TableJob extends Job {
     }
   }
 
-  /** Returns whether {@link #runAttempt} looks up its batch itself, concurrently with its work. */
+  /** Returns whether {@link #runAttempt} looks up its batch itself, at a lower cost. */
   protected boolean detectsDuplicates() {
     return false;
   }
 
   /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */
   protected boolean redoesConflicts() {
-    return false;
-  }
-
-  /** Returns whether {@link #runAttempt} looks up the batch itself, before it does any work. */
-  protected boolean findsDuplicates() {
     return false;
   }
 

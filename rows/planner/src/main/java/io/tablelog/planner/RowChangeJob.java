@@ -63,7 +63,7 @@ public final class RowChangeJob extends TableJob {
   }
 
   @Override
-  protected boolean findsDuplicates() {
+  protected boolean detectsDuplicates() {
     return true;
   }
 
