@@ -29,8 +29,8 @@ final class PurgeJob {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /**
-   * A compaction that began before the delete can still commit a copy of the row. It has ended once
-   * the first round is complete, because it pins an older version.
+   * A compaction or an export that began before the delete can still commit a copy of the row. A
+   * second round erases what was committed while the first waited for their pins.
    */
   private static final int ROUND_COUNT = 2;
 
@@ -68,10 +68,8 @@ final class PurgeJob {
     boolean isErased = true;
     for (int round = 0; round < ROUND_COUNT && isErased; round++) {
       long sequence = rewriteFiles();
-      if (round == 0 || readBacklog().erasedSequence() < sequence) {
-        Thread.sleep(retention.toMillis());
-        isErased = awaitErasure(sequence);
-      }
+      Thread.sleep(retention.toMillis());
+      isErased = awaitErasure(sequence);
     }
     return createResult(isErased, /* retainedUntil= */ null);
   }

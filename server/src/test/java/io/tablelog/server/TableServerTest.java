@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Context;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
@@ -74,6 +75,42 @@ class TableServerTest extends ServerFixture {
     assertThat(table.verifyTable().problems()).isEmpty();
     assertThatThrownBy(() -> table.getSnapshotAt(2))
         .isInstanceOf(VersionUnavailableException.class);
+  }
+
+  @Test
+  void reportsThePinThatDelaysErasureAndErasesAfterIt() throws Exception {
+    CleanupSchedule schedule =
+        new CleanupSchedule(Duration.ofMillis(100), Optional.of(Duration.ZERO));
+    TableServer server = startServer(configureServer().setCleanup(Optional.of(schedule)));
+    Table table =
+        openClient(server)
+            .createTable(TABLE, DEFINITION.withProperties(Map.of("erasure-deadline", "1s")));
+    appendBatch(table, "writer", 1);
+    String label = "{table=\"%s\"} ".formatted(TABLE);
+    try (Transaction pin = table.beginTransaction();
+        Transaction deletion = table.beginTransaction()) {
+      deletion.removeFiles(pin.scanFiles(Predicates.alwaysTrue()));
+      deletion.commitWithoutBatchId();
+      waitUntil(
+          () ->
+              fetchPath(server, "/metrics")
+                  .body()
+                  .contains("tablelog_erasure_delays" + label + "1.0"));
+      assertThat(fetchPath(server, "/metrics").body())
+          .contains("tablelog_erasure_deadline_seconds" + label);
+    }
+
+    waitUntil(
+        () ->
+            fetchPath(server, "/metrics")
+                .body()
+                .contains("tablelog_erasure_backlog_log_objects" + label + "0.0"));
+
+    assertThat(fetchPath(server, "/metrics").body())
+        .doesNotContain("tablelog_erasure_deadline_seconds" + label);
+    assertThat(table.readChanges(1, 3, Predicates.alwaysTrue()))
+        .hasSize(2)
+        .allMatch(Change::isRedacted);
   }
 
   @Test

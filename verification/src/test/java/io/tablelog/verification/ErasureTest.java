@@ -13,6 +13,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.cleanup.StepLimits;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.testing.ObjectText;
@@ -114,7 +115,7 @@ class ErasureTest extends ScenarioTest {
     Cluster.Client cleaner = startClient();
     appendRow(writer, SECRET);
     deleteRows(SECRET);
-    StepLimits limits = new StepLimits(1000, 1000, 1000, 1000, /* objectCount= */ 4);
+    StepLimits limits = createLimits(/* objectCount= */ 4);
     int maxRedactionCount = 0;
     for (int hour = 0; hour < 9 * 24; hour++) {
       for (int index = 0; index < 6; index++) {
@@ -132,6 +133,26 @@ class ErasureTest extends ScenarioTest {
     assertThat(maxRedactionCount).isBetween(7, 14);
     assertThat(listKeysWithSecret()).isEmpty();
     assertThat(readBacklog().oldestDeadline().orElseThrow()).isAfter(loop.getTrueTime());
+  }
+
+  @Test
+  void deletesOtherGarbageDuringALongRound() {
+    CheckedTable writer = openTable();
+    for (int index = 0; index < 1000; index++) {
+      appendRow(writer, SECRET);
+    }
+    deleteRows(SECRET);
+    CompletableFuture<?> pass =
+        startClient().runCleanup(ERASURE, createLimits(/* objectCount= */ 1));
+    loop.runUntil(() -> model.erasure.countRedactions() > 0, Duration.ofMinutes(1));
+
+    DataFile garbage = appendAndClose("a");
+    deleteRows("a");
+    loop.runUntil(() -> !hasObject(garbage), Duration.ofMinutes(2));
+
+    assertThat(model.erasure.countRedactions()).isLessThan(1000);
+    loop.awaitResult(pass);
+    assertThat(listKeysWithSecret()).isEmpty();
   }
 
   @Test
@@ -223,6 +244,10 @@ class ErasureTest extends ScenarioTest {
     return storage.listKeys(StoredTable.PREFIX).stream()
         .filter(key -> ObjectText.decodeObject(stored.readBytes(key)).contains(SECRET))
         .toList();
+  }
+
+  private static StepLimits createLimits(int objectCount) {
+    return new StepLimits(1000, 1000, 1000, 1000, objectCount);
   }
 
   private static boolean isRedaction(SimulatedStorage.Request request) {

@@ -79,7 +79,7 @@ public final class Cleaner {
             .thenCompose(
                 state ->
                     state.getSequence() == 0
-                        ? completedFuture(context.deleter().createResult(0, 0))
+                        ? completedFuture(context.deleter().createResult(0))
                         : new Cleaner(context, state.getHeader().getRetention()).cleanTable(state));
     return Futures.recoverFailure(
         result,
@@ -100,7 +100,8 @@ public final class Cleaner {
     return RetentionPolicy.loadPolicy(context, state)
         .thenCompose(
             policy ->
-                revokeExpiredExports(state, policy).thenCompose(head -> cleanTable(head, policy)));
+                ExportErasure.revokeExpiredExports(context, state, policy)
+                    .thenCompose(head -> cleanTable(head, policy)));
   }
 
   private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionPolicy policy) {
@@ -125,36 +126,19 @@ public final class Cleaner {
                           : advanceRetentionAtHead()
                               .thenCompose(snapshot -> deleteGarbage(snapshot, expiry)));
     }
-    return retention
-        .thenCompose(retained -> eraseValues(policy).thenApply(unused -> retained))
-        .thenApply(
-            retained ->
-                context.deleter().createResult(retained.getVersion(), expiry.join().size()));
+    return retention.thenCompose(
+        retained -> {
+          context.deleter().countExpiredLeases(expiry.join().size());
+          return eraseValues(policy)
+              .thenCompose(
+                  isDone ->
+                      isDone
+                          ? completedFuture(context.deleter().createResult(retained.getVersion()))
+                          : attemptPass(context, 1));
+        });
   }
 
-  /** Readers of an export pin its version for over an hour, for which erasing now does not wait. */
-  private CompletableFuture<TableState> revokeExpiredExports(
-      TableState state, RetentionPolicy policy) {
-    List<Lease> otherLeases =
-        state.getLeases().values().stream()
-            .filter(lease -> !ExportErasure.protectsExports(lease))
-            .toList();
-    if (!context.options().erasesNow() || otherLeases.size() == state.getLeases().size()) {
-      return completedFuture(state);
-    }
-    return policy
-        .findRetention(state, otherLeases)
-        .thenCompose(
-            decision ->
-                decision.isEmpty()
-                    ? completedFuture(0L)
-                    : BaselinePublisher.findErasedVersion(
-                            engine.getLog(), decision.get().getSequence())
-                        .thenApply(version -> Math.min(version, decision.get().getVersion())))
-        .thenCompose(version -> new ExportErasure(context, version).revokeExports(state));
-  }
-
-  private CompletableFuture<Void> eraseValues(RetentionPolicy policy) {
+  private CompletableFuture<Boolean> eraseValues(RetentionPolicy policy) {
     CleanupSnapshot snapshot = CleanupSnapshot.of(engine.findState().orElseThrow());
     return new Eraser(context, policy.schedule(), snapshot).eraseValues();
   }

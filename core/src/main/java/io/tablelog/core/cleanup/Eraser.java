@@ -34,6 +34,9 @@ final class Eraser {
 
   private static final int MAX_ATTEMPT_COUNT = 6;
 
+  /** The first round on a long log takes hours, for which other garbage must not wait. */
+  private static final Duration TIME_SLICE = Duration.ofMinutes(1);
+
   private final CleanupContext context;
   private final ErasureSchedule schedule;
   private final LogReader log;
@@ -42,6 +45,7 @@ final class Eraser {
   private final long horizonLimit;
 
   private CleanupSnapshot snapshot;
+  private boolean isPreempted;
 
   Eraser(CleanupContext context, ErasureSchedule schedule, CleanupSnapshot snapshot) {
     this.context = context;
@@ -51,14 +55,22 @@ final class Eraser {
     this.snapshot = snapshot;
   }
 
-  /** Does the work that is due, and sends no request if there is none. */
-  CompletableFuture<Void> eraseValues() {
+  /**
+   * Does the work that is due, and sends no request if there is none. Yields false if it stopped at
+   * the end of its time slice.
+   */
+  CompletableFuture<Boolean> eraseValues() {
     if (context.options().dryRun() || !snapshot.state().getHeader().hasErasure()) {
-      return completedFuture(null);
+      return completedFuture(true);
     }
     return continueRound()
-        .thenCompose(unused -> isBaselineDamaged())
-        .thenCompose(isDamaged -> startRoundIfDue(isDamaged, MAX_ATTEMPT_COUNT));
+        .thenCompose(
+            unused ->
+                isPreempted
+                    ? completedFuture(null)
+                    : isBaselineDamaged()
+                        .thenCompose(isDamaged -> startRoundIfDue(isDamaged, MAX_ATTEMPT_COUNT)))
+        .thenApply(unused -> !isPreempted);
   }
 
   private CompletableFuture<Void> startRoundIfDue(boolean isRepair, int remainingAttemptCount) {
@@ -149,8 +161,22 @@ final class Eraser {
         erasure.getProgress().getSweptSequence() == erasure.getBaseline().getSequence()
             ? completedFuture(null)
             : ErasureSweep.deleteCopies(context, snapshot).thenCompose(this::recordProgress);
-    return swept.thenCompose(
-        unused -> Futures.repeatStep(() -> redactStep(erasure.getBaseline().getSequence())));
+    return swept.thenCompose(unused -> redactLog(erasure.getBaseline().getSequence()));
+  }
+
+  private CompletableFuture<Void> redactLog(long lastSequence) {
+    long startNanos = context.scheduler().getNanoTime();
+    return Futures.repeatStep(
+        () ->
+            redactStep(lastSequence)
+                .thenApply(
+                    isDue -> {
+                      isPreempted =
+                          isDue
+                              && context.scheduler().getNanoTime() - startNanos
+                                  >= TIME_SLICE.toNanos();
+                      return isDue && !isPreempted;
+                    }));
   }
 
   /** Yields whether another step is due. */
@@ -168,7 +194,9 @@ final class Eraser {
                 recordProgress(
                     ErasureProgress.newBuilder().setRedactedSequence(throughSequence).build()))
         .thenCompose(unused -> log.readFile(throughSequence))
-        .thenApply(file -> isRoundOver() || isRedactionDue(file.body()));
+        .thenApply(
+            file ->
+                throughSequence < lastSequence && (isRoundOver() || isRedactionDue(file.body())));
   }
 
   /** Redacting each object at a fixed age spreads the work as evenly as the log was written. */

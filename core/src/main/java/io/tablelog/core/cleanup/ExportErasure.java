@@ -25,6 +25,28 @@ record ExportErasure(CleanupContext context, long version) {
   private static final long FIRST_VERSION_UPLOAD = 2;
 
   /**
+   * Revokes the exports that only their own leases keep from being erased, and yields the head.
+   * Such a lease pins a version for over an hour, for which a pass that erases now does not wait.
+   */
+  static CompletableFuture<TableState> revokeExpiredExports(
+      CleanupContext context, TableState head, RetentionPolicy policy) {
+    if (!context.options().erasesNow() || listLeases(head).isEmpty()) {
+      return completedFuture(head);
+    }
+    List<Lease> otherLeases =
+        head.getLeases().values().stream().filter(lease -> !protectsExports(lease)).toList();
+    return policy
+        .findRetention(head, otherLeases)
+        .thenApply(decision -> decision.orElse(head.getHeader().getRetention()))
+        .thenCompose(
+            retention ->
+                BaselinePublisher.findErasedVersion(
+                        context.engine().getLog(), Math.max(1, retention.getSequence()))
+                    .thenApply(version -> Math.min(version, retention.getVersion())))
+        .thenCompose(version -> new ExportErasure(context, version).revokeExports(head));
+  }
+
+  /**
    * Withdraws those exports, and yields the head afterwards. A pass that erases now also closes the
    * leases that keep them readable beyond the retention; other passes let those leases expire.
    */
@@ -71,15 +93,26 @@ record ExportErasure(CleanupContext context, long version) {
 
   private List<LogRecord.Builder> listClosures(TableState head) {
     return listLeases(head).stream()
-        .filter(
-            lease ->
-                lease.getPinnedVersion() < version
-                    || lease.getPinnedExportsList().stream().anyMatch(this::isErased))
+        .filter(lease -> mayProtectErasedVersion(lease, head))
         .map(
             lease ->
                 LogRecord.newBuilder()
                     .setCloseLease(CloseLease.newBuilder().setLeaseId(lease.getId())))
         .toList();
+  }
+
+  private boolean mayProtectErasedVersion(Lease lease, TableState head) {
+    for (ExportReference current : head.getHeader().getExportsList()) {
+      ExportReference pinned =
+          Exports.getExport(lease.getPinnedExportsList(), current.getIcebergFormat());
+      // An export without a predecessor may start at any version that was retained at the time.
+      boolean precedesNewExport =
+          !pinned.hasRoot() && pinned.getGeneration() < current.getGeneration();
+      if (isErased(pinned) || (precedesNewExport && version > 0)) {
+        return true;
+      }
+    }
+    return lease.getPinnedVersion() < version;
   }
 
   private CompletableFuture<TableState> commitRecords(
@@ -94,7 +127,7 @@ record ExportErasure(CleanupContext context, long version) {
     return head.getLeases().values().stream().filter(ExportErasure::protectsExports).toList();
   }
 
-  static boolean protectsExports(Lease lease) {
+  private static boolean protectsExports(Lease lease) {
     return lease.getHolder().getKind() == LeaseHolder.Kind.EXPORT;
   }
 }

@@ -19,10 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * objects of the last one are still needed.
  *
  * @param oldestCheckpointKeys those objects, or empty if their manifest is unreadable
- * @param redactedSequence the log objects up to this one refer only to the copies of staged parts
  */
-record MetadataGarbage(
-    long retainedSequence, Optional<Set<String>> oldestCheckpointKeys, long redactedSequence) {
+record MetadataGarbage(long retainedSequence, Optional<Set<String>> oldestCheckpointKeys) {
   static CompletableFuture<MetadataGarbage> loadGarbage(
       CleanupContext context, CleanupSnapshot snapshot) {
     long sequence =
@@ -37,10 +35,7 @@ record MetadataGarbage(
                 .getLog()
                 .readFile(sequence - 1)
                 .thenCompose(file -> listKeys(context, file.body().getCheckpoint()));
-    return keys.thenApply(
-        loaded ->
-            new MetadataGarbage(
-                sequence, loaded, snapshot.getErasure().getProgress().getRedactedSequence()));
+    return keys.thenApply(loaded -> new MetadataGarbage(sequence, loaded));
   }
 
   /** Returns whether {@code key} is garbage, given the log object that closed its {@code lease}. */

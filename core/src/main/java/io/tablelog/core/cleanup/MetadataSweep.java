@@ -111,27 +111,47 @@ final class MetadataSweep {
     }
     List<ObjectInfo> orphans = new ArrayList<>();
     List<ObjectInfo> kept = new ArrayList<>();
-    // A delayed upload can store a staged part again after its redaction has deleted it.
-    Set<String> copiedKeys =
+    objects.forEach(
+        object -> (garbage.containsKey(object.key(), lease, closure) ? orphans : kept).add(object));
+    List<ObjectInfo> copiedParts = selectCopiedParts(kept);
+    if (!kept.isEmpty()
+        && copiedParts.isEmpty()
+        && kept.stream()
+            .noneMatch(object -> MetadataGarbage.belongsToCheckpoint(object.key(), closure))) {
+      permanentDigests.add(computeDigest(kept));
+    }
+    return context
+        .deleter()
+        .deleteOrphans(orphans)
+        .thenCompose(unused -> deleteIfRedacted(copiedParts, lease));
+  }
+
+  /**
+   * A delayed upload can store a staged part again after its redaction has deleted it. But a copy
+   * is also written just before a redaction, which only a head read after the listing can exclude.
+   */
+  private CompletableFuture<Void> deleteIfRedacted(List<ObjectInfo> copiedParts, Lease lease) {
+    if (copiedParts.isEmpty()) {
+      return completedFuture(null);
+    }
+    return CleanupSnapshot.readHead(context.engine())
+        .thenApply(CleanupSnapshot::getErasure)
+        .thenCompose(
+            erasure ->
+                erasure.getProgress().getRedactedSequence()
+                        >= Math.min(
+                            lease.getLastCommitSequence(), erasure.getBaseline().getSequence())
+                    ? context.deleter().deleteOrphans(copiedParts)
+                    : completedFuture(null));
+  }
+
+  /** Returns the staged parts whose redacted copies are among {@code objects} too. */
+  private static List<ObjectInfo> selectCopiedParts(List<ObjectInfo> objects) {
+    Set<String> keys =
         objects.stream()
             .flatMap(object -> StagedRedaction.findOriginalKey(object.key()).stream())
             .collect(Collectors.toSet());
-    boolean isRedacted = lease.getLastCommitSequence() <= garbage.redactedSequence();
-    for (ObjectInfo object : objects) {
-      boolean isGarbage =
-          garbage.containsKey(object.key(), lease, closure)
-              || (isRedacted && copiedKeys.contains(object.key()));
-      (isGarbage ? orphans : kept).add(object);
-    }
-    if (!kept.isEmpty()
-        && kept.stream()
-            .noneMatch(
-                object ->
-                    copiedKeys.contains(object.key())
-                        || MetadataGarbage.belongsToCheckpoint(object.key(), closure))) {
-      permanentDigests.add(computeDigest(kept));
-    }
-    return context.deleter().deleteOrphans(orphans);
+    return objects.stream().filter(object -> keys.contains(object.key())).toList();
   }
 
   private static long computeDigest(List<ObjectInfo> objects) {

@@ -36,6 +36,7 @@ final class ObjectDeleter {
   private final Set<String> dryRunKeys = new HashSet<>();
 
   private long byteCount;
+  private long expiredLeaseCount;
 
   ObjectDeleter(ObjectStore store, boolean dryRun) {
     this.store = store;
@@ -61,7 +62,11 @@ final class ObjectDeleter {
         .thenAccept(unused -> {});
   }
 
-  synchronized CleanupResult createResult(long oldestRetainedVersion, long expiredLeaseCount) {
+  synchronized void countExpiredLeases(int count) {
+    expiredLeaseCount += count;
+  }
+
+  synchronized CleanupResult createResult(long oldestRetainedVersion) {
     return new CleanupResult(
         dryRun,
         oldestRetainedVersion,

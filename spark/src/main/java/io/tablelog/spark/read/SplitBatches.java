@@ -1,5 +1,7 @@
 package io.tablelog.spark.read;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
@@ -151,6 +153,11 @@ interface SplitBatches extends Closeable {
 
   /** Returns the vector of a partition column, or of the file's location. */
   private static ColumnVector createConstant(FileReaderFactory scan, DataFile file, Field column) {
+    checkState(
+        HiddenColumn.FILE.isField(column) || file.getPartition().indexOf(column.id()) >= 0,
+        "File %s has expired, and its value of partition column %s is erased",
+        file.getPhysicalPath(),
+        column.name());
     Object value =
         HiddenColumn.FILE.isField(column)
             ? UTF8String.fromString(scan.table().getLocation(file.getPhysicalPath()))
