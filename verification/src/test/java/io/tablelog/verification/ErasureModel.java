@@ -3,6 +3,7 @@ package io.tablelog.verification;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
@@ -30,6 +31,7 @@ final class ErasureModel {
 
   private long retentionVersion = 1;
   private long baselineSequence;
+  private int baselineVersion;
   private long sweptSequence;
   private int redactedCount;
 
@@ -46,6 +48,15 @@ final class ErasureModel {
 
   int countRedactions() {
     return redactedCount;
+  }
+
+  /** Returns whether {@code file} redacts a file of {@code version} that the baseline lacks. */
+  boolean isErasedFileOf(ReferenceModel.Version version, DataFile file) {
+    FileRows original = version.files().get(file.getPhysicalPath());
+    return original != null
+        && version.number() < baselineVersion
+        && !versions.get(baselineVersion).getPaths().contains(file.getPhysicalPath())
+        && FileRedaction.redactFile(original.file()).compareTo(file) == 0;
   }
 
   void applyObject(LogFile file) {
@@ -112,6 +123,7 @@ final class ErasureModel {
     loop.checkInvariant(
         number <= retentionVersion, "erasure: the baseline passed a retained version", number);
     ReferenceModel.Version version = versions.get((int) number);
+    baselineVersion = (int) number;
     List<DataFile> files = stored.readBaseline(baseline);
     loop.checkInvariant(
         files.size() == version.files().size()

@@ -298,7 +298,12 @@ final class Operations {
               }
               ReferenceModel.Version last = cluster.model.getVersion(page.throughVersion());
               loop.checkInvariant(
-                  files.size() == last.files().size() && files.stream().allMatch(last::hasFile),
+                  files.size() == last.files().size()
+                      && files.stream()
+                          .allMatch(
+                              file ->
+                                  last.hasFile(file)
+                                      || cluster.model.erasure.isErasedFileOf(last, file)),
                   "P2: the change feed differs from the versions",
                   afterVersion);
             });

@@ -98,7 +98,11 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
   }
 
   private CompletableFuture<Optional<ErasureDelay>> findUploadDelay(Lease lease, Instant cutoff) {
-    return countUncommittedFiles(lease, cutoff)
+    if (ExportErasure.protectsExports(lease)) {
+      return completedFuture(Optional.empty());
+    }
+    return countUncommittedObjects(Upload.DATA_PREFIX, lease, cutoff)
+        .thenCombine(countUncommittedObjects(Upload.METADATA_PREFIX, lease, cutoff), Long::sum)
         .thenApply(
             fileCount ->
                 fileCount == 0
@@ -107,15 +111,16 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
                         describeDelay(
                             ErasureDelay.Cause.UNCOMMITTED_FILES,
                             lease,
-                            "protects %d uncommitted files, which may hold copies of deleted rows"
+                            "protects %d uncommitted objects, which may hold copies of deleted rows"
                                 .formatted(fileCount))));
   }
 
-  private CompletableFuture<Long> countUncommittedFiles(Lease lease, Instant cutoff) {
+  private CompletableFuture<Long> countUncommittedObjects(
+      String prefix, Lease lease, Instant cutoff) {
     AtomicLong fileCount = new AtomicLong();
     return Listings.visitRange(
             engine.getStore(),
-            Upload.DATA_PREFIX + lease.getId() + "/",
+            prefix + lease.getId() + "/",
             "",
             null,
             page ->

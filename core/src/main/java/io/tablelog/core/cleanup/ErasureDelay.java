@@ -12,7 +12,7 @@ public record ErasureDelay(Cause cause, long leaseId, String message) {
     FORMAT_VERSION_1,
     /** A transaction pins a version that would otherwise have expired. */
     PIN,
-    /** An open lease protects files that no commit has added. They may copy deleted rows. */
+    /** An open lease protects objects that no commit has used. They may copy deleted rows. */
     UNCOMMITTED_FILES
   }
 }

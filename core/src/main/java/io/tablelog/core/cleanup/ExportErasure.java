@@ -127,7 +127,7 @@ record ExportErasure(CleanupContext context, long version) {
     return head.getLeases().values().stream().filter(ExportErasure::protectsExports).toList();
   }
 
-  private static boolean protectsExports(Lease lease) {
+  static boolean protectsExports(Lease lease) {
     return lease.getHolder().getKind() == LeaseHolder.Kind.EXPORT;
   }
 }
