@@ -65,6 +65,14 @@ public interface ObjectStore extends AutoCloseable {
     return Optional.empty();
   }
 
+  /**
+   * Returns a view that lowers the latency of single requests at twice their cost, or this store if
+   * it does not hedge. The view needs no closing.
+   */
+  default ObjectStore withImmediateHedging() {
+    return this;
+  }
+
   /** Deletes any number of keys, not atomically. Absent keys are ignored. */
   CompletableFuture<Void> deleteObjects(List<String> keys);
 

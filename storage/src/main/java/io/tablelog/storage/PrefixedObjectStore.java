@@ -90,6 +90,11 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
+  public ObjectStore withImmediateHedging() {
+    return new PrefixedObjectStore(store.withImmediateHedging(), directory);
+  }
+
+  @Override
   public void close() {}
 
   private ObjectInfo removePrefix(ObjectInfo info) {

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Compares the designs of a statement's last round, in virtual time with the latencies of S3
- * Standard. Arguments: a seed, the number of servers, conflicting appends per second, and 1 if the
- * last round writes an object or else 0.
+ * Standard. Arguments: a seed, the number of servers, conflicting appends per second, and the
+ * number of objects that the last round writes.
  */
 public final class HoldBenchmark {
   private static final int STATEMENT_COUNT = 200;
@@ -26,19 +26,15 @@ public final class HoldBenchmark {
     for (int concurrency : List.of(1, 20)) {
       for (Design design : Design.values()) {
         runDesign(
-            createCluster(numbers[0], numbers[1]),
-            design,
-            concurrency,
-            numbers[2],
-            numbers[3] == 1);
+            createCluster(numbers[0], numbers[1]), design, concurrency, numbers[2], numbers[3]);
       }
     }
   }
 
   private static void runDesign(
-      Cluster cluster, Design design, int concurrency, int appendRate, boolean writesUnderHold) {
+      Cluster cluster, Design design, int concurrency, int appendRate, int heldWriteCount) {
     HoldWorkload workload = new HoldWorkload(cluster, design);
-    workload.writesUnderHold = writesUnderHold;
+    workload.heldWriteCount = heldWriteCount;
     workload.startAppends("a", appendRate);
     workload.startAppends("b", appendRate / 3);
     workload.appendTimes.clear();

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
  */
 final class HoldWorkload {
   enum Design {
+    /** Also sends each request of a hold twice, as the planner does. */
+    PREVIEWED_HEDGED_HOLD,
     PREVIEWED_HOLD,
     IN_MEMORY_HOLD,
     LOGGED_HOLD,
@@ -46,8 +49,8 @@ final class HoldWorkload {
 
   int lostHoldCount;
 
-  /** Whether a round under a hold finds a row to change, and so writes an object. */
-  boolean writesUnderHold = true;
+  /** The objects that a round under a hold writes, concurrently. */
+  int heldWriteCount = 1;
 
   private final Cluster cluster;
   private final EventLoop loop;
@@ -153,7 +156,7 @@ final class HoldWorkload {
     CompletableFuture<Void> runStatement() {
       transaction.recordRead(READ_ROWS.predicate());
       transaction.requestHold(design == Design.EXPLICIT_RESERVATION ? Duration.ZERO : MAX_HOLD);
-      if (design == Design.PREVIEWED_HOLD) {
+      if (design == Design.PREVIEWED_HOLD || design == Design.PREVIEWED_HEDGED_HOLD) {
         transaction.setPreviewListener(files -> files.forEach(this::startRead));
       }
       return table
@@ -186,9 +189,7 @@ final class HoldWorkload {
               .thenCompose(unused -> table.client.node().completeAfter(redoTime))
               .thenCompose(
                   unused ->
-                      grantNanos != 0 && !writesUnderHold
-                          ? completedFuture(List.<DataFile>of())
-                          : writeFile())
+                      grantNanos == 0 ? CompletableFuture.allOf(writeFile()) : writeHeldFiles())
               .thenCompose(unused -> transaction.commitWithoutBatchId())
               .thenApply(committed -> false),
           CommitConflictException.class,
@@ -197,7 +198,21 @@ final class HoldWorkload {
 
     @CanIgnoreReturnValue
     private CompletableFuture<List<FileRows>> startRead(DataFile file) {
-      return reads.computeIfAbsent(file.getPhysicalPath(), path -> table.readFiles(List.of(file)));
+      return reads.computeIfAbsent(
+          file.getPhysicalPath(), path -> sendRequest(() -> table.readFiles(List.of(file))));
+    }
+
+    private CompletableFuture<Void> writeHeldFiles() {
+      return CompletableFuture.allOf(
+          Stream.generate(() -> sendRequest(this::writeFile))
+              .limit(heldWriteCount)
+              .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private <T> CompletableFuture<T> sendRequest(Supplier<CompletableFuture<T>> request) {
+      return design == Design.PREVIEWED_HEDGED_HOLD
+          ? request.get().applyToEither(request.get(), result -> result)
+          : request.get();
     }
 
     private CompletableFuture<List<DataFile>> writeFile() {

@@ -54,8 +54,10 @@ final class HedgedCall<T> {
     this.startNanos = scheduler.getNanoTime();
   }
 
-  CompletableFuture<T> startCall() {
-    sendCopy();
+  CompletableFuture<T> startCall(int initialCopyCount) {
+    for (int count = 0; count < initialCopyCount; count++) {
+      sendCopy();
+    }
     return result;
   }
 

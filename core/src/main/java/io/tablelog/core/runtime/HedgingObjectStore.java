@@ -34,13 +34,26 @@ public final class HedgingObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final ThrottlingState throttling;
-  private final HedgeDelay readDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(100));
-  private final HedgeDelay writeDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(120));
+  private final HedgeDelay readDelay;
+  private final HedgeDelay writeDelay;
+  private final int initialCopyCount;
 
   public HedgingObjectStore(ObjectStore store, Scheduler scheduler) {
     this.store = store;
     this.scheduler = scheduler;
     this.throttling = new ThrottlingState(scheduler);
+    this.readDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(100));
+    this.writeDelay = new HedgeDelay(HEDGED_QUANTILE, Duration.ofMillis(120));
+    this.initialCopyCount = 1;
+  }
+
+  private HedgingObjectStore(HedgingObjectStore original, int initialCopyCount) {
+    this.store = original.store;
+    this.scheduler = original.scheduler;
+    this.throttling = original.throttling;
+    this.readDelay = original.readDelay;
+    this.writeDelay = original.writeDelay;
+    this.initialCopyCount = initialCopyCount;
   }
 
   /** Returns the time that a request's body of {@code byteCount} bytes may add to its latency. */
@@ -123,6 +136,11 @@ public final class HedgingObjectStore implements ObjectStore {
   }
 
   @Override
+  public ObjectStore withImmediateHedging() {
+    return new HedgingObjectStore(this, 2);
+  }
+
+  @Override
   public void close() {}
 
   /** A file transfer outlasts a longer outage than a hedged request does. */
@@ -150,7 +168,7 @@ public final class HedgingObjectStore implements ObjectStore {
   private <T> CompletableFuture<T> hedgeRequest(
       HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {
     return new HedgedCall<>(scheduler, throttling, delay, estimateTransferTime(byteCount), request)
-        .startCall();
+        .startCall(initialCopyCount);
   }
 
   private static CreateResult requireKnown(String key, CreateResult result) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.ThrottledException;
 import java.io.IOException;
@@ -31,6 +32,20 @@ class HedgingObjectStoreTest {
     assertUploadSucceeds(
         Duration.ofSeconds(1),
         operation -> requestCount.incrementAndGet() == 1 ? new CompletableFuture<>() : null);
+  }
+
+  @Test
+  void sendsTwoCopiesAtOnceWithImmediateHedging() {
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore store =
+        createStore(
+            operation -> requestCount.incrementAndGet() == 1 ? new CompletableFuture<>() : null);
+    assertThat(
+            new PrefixedObjectStore(store, "table")
+                .withImmediateHedging()
+                .putObject("key", new byte[1]))
+        .isCompleted();
+    assertThat(memory.headObject("table/key").join()).isPresent();
   }
 
   @Test

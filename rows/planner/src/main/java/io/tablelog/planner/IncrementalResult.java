@@ -79,30 +79,30 @@ final class IncrementalResult {
             .toList());
   }
 
-  void runRound(boolean runsInDriver) {
+  void runRound(boolean runsInDriver, boolean isInHold) {
     List<FileChange> changes = backlog.takeChanges();
     roundCount++;
     changes.forEach(change -> edits.cancelReplacement(change.getFile().getPhysicalPath()));
     if (runsInDriver) {
-      runInDriver(changes);
+      runInDriver(isInHold ? plan.withHold() : plan, changes);
     } else {
       runOnExecutors(changes);
     }
   }
 
   /** Uploads updated rows, inserted rows and vectors at once, so that a round waits for one PUT. */
-  private void runInDriver(List<FileChange> changes) {
-    RowRemover remover = new RowRemover(plan, roundCount > 1);
+  private void runInDriver(StatementPlan roundPlan, List<FileChange> changes) {
+    RowRemover remover = new RowRemover(roundPlan, roundCount > 1);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
     int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
     try (MatchTask task =
-        new MatchTask(plan, TaskSource.ofLookup(lookup), driverOpener, changes, coreCount)) {
+        new MatchTask(roundPlan, TaskSource.ofLookup(lookup), driverOpener, changes, coreCount)) {
       MatchTask.Effects effects = task.examineRows();
       var writes =
           CompletableFuture.supplyAsync(
               () -> task.finishWrites(remover), plan.engine().getExecutor());
       try {
-        applyEffects(List.of(effects), remover);
+        applyEffects(roundPlan, List.of(effects), remover);
       } finally {
         Prefetcher.awaitCompletion(writes);
       }
@@ -137,7 +137,9 @@ final class IncrementalResult {
       applyWrites(assignments.get(index).inputs(), results.get(index).writes());
     }
     applyEffects(
-        results.stream().map(MatchTask.Result::effects).toList(), new RowRemover(plan, false));
+        plan,
+        results.stream().map(MatchTask.Result::effects).toList(),
+        new RowRemover(plan, false));
   }
 
   private void applyWrites(List<FileChange> changes, MatchTask.Writes writes) {
@@ -156,7 +158,8 @@ final class IncrementalResult {
   }
 
   /** Inserts the source rows that have lost their last match, and retracts obsolete outputs. */
-  private void applyEffects(List<MatchTask.Effects> effects, RowRemover remover) {
+  private void applyEffects(
+      StatementPlan roundPlan, List<MatchTask.Effects> effects, RowRemover remover) {
     RoaringBitmap recounted = new RoaringBitmap();
     for (MatchTask.Effects effect : effects) {
       recounted.or(effect.gained().getMatched());
@@ -183,7 +186,7 @@ final class IncrementalResult {
 
     var replacements = retractOutputs(retractions, remover);
     try {
-      insertRows(RoaringBitmap.andNot(unmatchedAfter, unmatchedBefore));
+      insertRows(roundPlan, RoaringBitmap.andNot(unmatchedAfter, unmatchedBefore));
     } finally {
       Prefetcher.awaitCompletion(replacements);
     }
@@ -205,13 +208,13 @@ final class IncrementalResult {
     return CompletableFuture.completedFuture(execution.runTasks("Retracting rows", tasks));
   }
 
-  private void insertRows(RoaringBitmap sourceIndexes) {
+  private void insertRows(StatementPlan roundPlan, RoaringBitmap sourceIndexes) {
     if (sourceIndexes.isEmpty()) {
       return;
     }
     List<SerializableSupplier<RowBlock>> blocks = source.rows().distributeInserts(sourceIndexes);
     if (blocks.size() == 1) {
-      addInserts(InsertTask.insertRows(plan, blocks.get(0).get()));
+      addInserts(InsertTask.insertRows(roundPlan, blocks.get(0).get()));
       return;
     }
     SerializableSupplier<StatementPlan> sharedPlan = broadcastPlan.get();

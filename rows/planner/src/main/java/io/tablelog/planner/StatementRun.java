@@ -88,7 +88,8 @@ final class StatementRun {
         statement.findSource().filter(Source::insertsRows).isPresent(),
         hasLineage(transaction.getSnapshot()),
         copiesOnWrite(transaction.getSnapshot()),
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        /* isInHold= */ false);
   }
 
   /**
@@ -167,7 +168,7 @@ final class StatementRun {
     Stopwatch stopwatch = Stopwatch.createStarted();
     long weight = backlog.getWeight();
     boolean runsInDriver = delays.fitsDriver(backlog);
-    result.runRound(runsInDriver);
+    result.runRound(runsInDriver, transaction.isHolding());
     delays.recordRound(weight, stopwatch.elapsed(), runsInDriver);
     LOG.debug(
         "Round {} examined weight={} at version {} in {}, with isHolding={}",

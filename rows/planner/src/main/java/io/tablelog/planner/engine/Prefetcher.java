@@ -47,7 +47,11 @@ public final class Prefetcher<I, O> implements AutoCloseable {
    * latency, and they starve the JIT compiler.
    */
   public static int getCountPerCore(ObjectStore store) {
-    return new FileStores.StoredFile(store, "data").findLocalPath().isPresent() ? 1 : 16;
+    return isLocal(store) ? 1 : 16;
+  }
+
+  public static boolean isLocal(ObjectStore store) {
+    return new FileStores.StoredFile(store, "data").findLocalPath().isPresent();
   }
 
   /** Waits until {@code operation} has succeeded or failed. */

@@ -14,17 +14,20 @@ import java.util.concurrent.CompletableFuture;
 /** Opens the target's files, and reuses the reads that a hold's preview started. Thread-safe. */
 public final class FileOpener {
   private final TableReader reader;
+  private final TableReader prefetchReader;
   private volatile Map<String, CompletableFuture<OpenedFile>> prefetchedFiles = Map.of();
 
   public FileOpener(StatementPlan plan) {
     reader = plan.createReader();
+    prefetchReader = plan.withHold().createReader();
   }
 
   /** Starts to read {@code files}, and discards the earlier ones. */
   public void prefetchFiles(List<DataFile> files) {
     Map<String, CompletableFuture<OpenedFile>> reads = new HashMap<>();
     for (DataFile file : files) {
-      reads.put(file.getPhysicalPath(), Futures.callOperation(() -> reader.readFooter(file)));
+      reads.put(
+          file.getPhysicalPath(), Futures.callOperation(() -> prefetchReader.readFooter(file)));
     }
     prefetchedFiles = reads;
   }

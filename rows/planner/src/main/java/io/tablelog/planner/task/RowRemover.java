@@ -34,8 +34,7 @@ public final class RowRemover implements Serializable {
   /** Returns, by path, the files that take the place of each file. */
   public ImmutableMap<String, List<DataFile>> removeRows(List<Removal> removals) {
     DeletionVectorWriter vectors =
-        new DeletionVectorWriter(
-            plan.engine().getTableStore(), plan.allocator()::allocateVectorPath);
+        new DeletionVectorWriter(plan.getStore(), plan.allocator()::allocateVectorPath);
     Map<String, List<DataFile>> replacements = new HashMap<>();
     List<Removal> copied = new ArrayList<>();
     for (Removal removal : removals) {

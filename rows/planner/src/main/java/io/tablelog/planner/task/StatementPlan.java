@@ -7,7 +7,9 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.planner.engine.Prefetcher;
 import io.tablelog.planner.engine.RowEngine;
+import io.tablelog.storage.ObjectStore;
 import java.io.Serializable;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
  * @param hasLineage whether the table's rows have ids
  * @param copiesOnWrite whether the table allows no deletion vector
  * @param startTimeMs the time that vectors record for the statement's deletions
+ * @param isInHold whether other writers wait for the task
  */
 public record StatementPlan(
     RowEngine engine,
@@ -35,7 +38,8 @@ public record StatementPlan(
     boolean insertsRows,
     boolean hasLineage,
     boolean copiesOnWrite,
-    long startTimeMs)
+    long startTimeMs,
+    boolean isInHold)
     implements Serializable {
 
   /** Returns whether a row of {@code file} can affect the statement's result. */
@@ -55,14 +59,39 @@ public record StatementPlan(
     return deletesSelectedRows && certainlySelected.mustMatch(file) && !matchable.mayMatch(file);
   }
 
+  /** Returns the plan of a round that runs in a hold. */
+  public StatementPlan withHold() {
+    return new StatementPlan(
+        engine,
+        definition,
+        allocator,
+        matchable,
+        selectable,
+        certainlySelected,
+        deletesSelectedRows,
+        insertsRows,
+        hasLineage,
+        copiesOnWrite,
+        startTimeMs,
+        /* isInHold= */ true);
+  }
+
+  /**
+   * A hold lasts as long as the slowest of its requests, so each is sent twice to a remote store.
+   */
+  ObjectStore getStore() {
+    ObjectStore store = engine.getTableStore();
+    return isInHold && !Prefetcher.isLocal(store) ? store.withImmediateHedging() : store;
+  }
+
   TableReader createReader() {
-    return new TableReader(definition, engine.getTableStore(), engine.getFileStores());
+    return new TableReader(definition, getStore(), engine.getFileStores());
   }
 
   FileCopier createCopier() {
     return new FileCopier(
         createReader(),
-        engine.getTableStore(),
+        getStore(),
         allocator::allocatePath,
         engine.getWriterOptions().withLineage(hasLineage));
   }
@@ -70,7 +99,7 @@ public record StatementPlan(
   TableWriter createWriter(boolean keepsRowIds) {
     return new TableWriter(
         definition,
-        engine.getTableStore(),
+        getStore(),
         allocator::allocatePath,
         engine.getWriterOptions().withLineage(keepsRowIds && hasLineage));
   }
