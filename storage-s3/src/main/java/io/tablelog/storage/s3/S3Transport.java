@@ -77,6 +77,7 @@ final class S3Transport implements AutoCloseable {
         startInBackground(
             () ->
                 S3Clients.createClient(settings, accessPoint.isPresent(), httpClient, credentials));
+    startThread(SdkInitializer::initializeRequestPath);
     balancer = new EndpointBalancer<>(listRoutes(settings), System::nanoTime);
   }
 
@@ -210,14 +211,14 @@ final class S3Transport implements AutoCloseable {
   }
 
   /** A JVM's first clients are slow to create, so they overlap the caller's own start. */
+  private static void startThread(Runnable task) {
+    Thread thread = new Thread(task, "tablelog-s3-start");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
   private static <T> CompletableFuture<T> startInBackground(Supplier<T> factory) {
-    return CompletableFuture.supplyAsync(
-        factory,
-        task -> {
-          Thread thread = new Thread(task, "tablelog-s3-start");
-          thread.setDaemon(true);
-          thread.start();
-        });
+    return CompletableFuture.supplyAsync(factory, S3Transport::startThread);
   }
 
   /** Waits for the client and for credentials, so that neither counts as an endpoint's latency. */
