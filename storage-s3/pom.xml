@@ -97,5 +97,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tablelog.testing</groupId>
+      <artifactId>tablelog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -24,6 +24,8 @@ final class ArgumentRules {
           CLIENT_OPTIONS,
           "storage-node",
           CLIENT_OPTIONS,
+          "doctor",
+          List.of("--servers", "--timeout"),
           "server",
           List.of("--timeout"),
           "bench",

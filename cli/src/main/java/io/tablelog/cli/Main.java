@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tablelog.cli.cluster.ClusterCommand;
 import io.tablelog.cli.demo.DemoCommand;
+import io.tablelog.cli.doctor.DoctorCommand;
 import io.tablelog.cli.framework.CommandPlugin;
 import io.tablelog.cli.framework.Console;
 import io.tablelog.cli.framework.ErrorReporter;
@@ -109,6 +110,7 @@ public final class Main implements Invocation {
           CleanupCommand.class,
           PurgeCommand.class,
           VerifyCommand.class,
+          DoctorCommand.class,
           ServerCommand.class,
           StorageNodeCommand.class,
           ClusterCommand.class);

@@ -41,6 +41,7 @@ class UsageTest {
         "cleanup",
         "purge",
         "verify",
+        "doctor",
         "server",
         "storage-node",
         "cluster up",

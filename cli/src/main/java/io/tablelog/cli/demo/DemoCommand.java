@@ -97,7 +97,8 @@ public final class DemoCommand extends BaseCommand {
   private List<Check> runScenario(Path directory, ClusterSettings settings)
       throws IOException, InterruptedException, ExecutionException {
     try (LocalCluster cluster = LocalCluster.startCluster(directory, settings);
-        DemoScenario scenario = new DemoScenario(cluster, directory, this::printEvent)) {
+        DemoScenario scenario =
+            new DemoScenario(new SimulatedDeployment(cluster), directory, this::printEvent)) {
       return scenario.runScenario();
     }
   }

@@ -2,9 +2,6 @@ package io.tablelog.cli.demo;
 
 import static io.tablelog.cli.framework.Quantities.formatCount;
 
-import io.tablelog.cli.cluster.LocalCluster;
-import io.tablelog.cli.cluster.NodeRole;
-import io.tablelog.cli.cluster.NodeStatus;
 import io.tablelog.cli.demo.DemoChecker.Check;
 import io.tablelog.cli.framework.CommandFailedException;
 import io.tablelog.cli.framework.Processes;
@@ -48,7 +45,7 @@ final class DemoScenario implements AutoCloseable {
     void runTask() throws Exception;
   }
 
-  private final LocalCluster cluster;
+  private final DemoDeployment deployment;
   private final Path directory;
   private final Consumer<String> eventLog;
   private final DemoHistory history = new DemoHistory();
@@ -61,8 +58,8 @@ final class DemoScenario implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::killWriters, "demo-shutdown");
   private int taskCount;
 
-  DemoScenario(LocalCluster cluster, Path directory, Consumer<String> eventLog) {
-    this.cluster = cluster;
+  DemoScenario(DemoDeployment deployment, Path directory, Consumer<String> eventLog) {
+    this.deployment = deployment;
     this.directory = directory;
     this.eventLog = eventLog;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -175,19 +172,15 @@ final class DemoScenario implements AutoCloseable {
 
   private void killNodes() throws IOException, InterruptedException {
     waitForHealthyStream(SERVER_KILL_BATCH);
-    NodeStatus server;
+    String address;
     try (TableJobs jobs = openClient()) {
-      server =
-          cluster
-              .getNodes(NodeRole.SERVER)
-              .get(cluster.getServerAddresses().indexOf(jobs.findCommittingServer()));
+      address = jobs.findCommittingServer();
     }
-    cluster.killNode(server.name());
-    eventLog.accept("FAULT  Killed " + server.name() + ", the committing server");
+    String serverName = deployment.killServer(address);
+    eventLog.accept("FAULT  Killed " + serverName + ", the committing server");
     waitForHealthyStream(STORAGE_KILL_BATCH);
-    NodeStatus storageNode = cluster.getNodes(NodeRole.STORAGE).get(0);
-    cluster.killNode(storageNode.name());
-    eventLog.accept("FAULT  Killed " + storageNode.name());
+    String storageNodeName = deployment.killStorageNode();
+    eventLog.accept("FAULT  Killed " + storageNodeName);
   }
 
   private void runCleanup(TableJobs jobs) {
@@ -240,7 +233,7 @@ final class DemoScenario implements AutoCloseable {
   private WriterProcess startStream(int writerIndex, int breakpointBatch) throws IOException {
     WriterProcess writer =
         new WriterProcess(
-            writerIndex, breakpointBatch, cluster.getEnvironment(), directory, history);
+            writerIndex, breakpointBatch, deployment.getEnvironment(), directory, history);
     writers.add(writer);
     if (executor.isShutdown()) {
       // close() may have run before this writer was in the list.
@@ -250,7 +243,7 @@ final class DemoScenario implements AutoCloseable {
   }
 
   private TableJobs openClient() {
-    return new TableJobs(cluster.getEnvironment(), history);
+    return new TableJobs(deployment.getEnvironment(), history);
   }
 
   private void startPeriodicTask(Duration interval, Consumer<TableJobs> step) {

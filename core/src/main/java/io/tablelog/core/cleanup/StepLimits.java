@@ -12,5 +12,5 @@ package io.tablelog.core.cleanup;
  */
 public record StepLimits(
     int fileCount, int checkpointCount, int leaseCount, int pageCount, int objectCount) {
-  public static final StepLimits DEFAULT = new StepLimits(100_000, 1000, 2000, 256, 1024);
+  public static final StepLimits DEFAULT = new StepLimits(25_000, 1000, 2000, 256, 1024);
 }

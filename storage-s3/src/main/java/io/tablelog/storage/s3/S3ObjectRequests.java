@@ -1,5 +1,7 @@
 package io.tablelog.storage.s3;
 
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
@@ -123,18 +125,10 @@ final class S3ObjectRequests {
 
   /** Reads an object, or its {@code range}. The result is empty if the key is absent. */
   <T> Optional<T> readObject(String key, @Nullable String range, BodyReader<T> reader) {
-    return transport.sendRequest(
-        SdkHttpMethod.GET,
-        key,
-        (client, overrides) -> {
-          try (ResponseInputStream<GetObjectResponse> body =
-              client.getObject(
-                  request ->
-                      request
-                          .bucket(transport.getBucket())
-                          .key(key)
-                          .range(range)
-                          .overrideConfiguration(overrides))) {
+    // The SDK verifies a checksum only if the request asks for it, and a range has none.
+    GetObjectRequest.Builder request = GetObjectRequest.builder().bucket(transport.getBucket()).key(key).range(range).checksumMode(range == null && transport.validatesReads() ? ChecksumMode.ENABLED : null);
+    return transport.sendRequest(SdkHttpMethod.GET, key, (client, overrides) -> {
+      try (ResponseInputStream<GetObjectResponse> body = client.getObject(request.overrideConfiguration(overrides).build())) {
             return Optional.of(reader.readBody(body));
           } catch (S3Exception response) {
             if (S3Errors.isKeyAbsent(response)) {

@@ -150,6 +150,23 @@ public final class S3ObjectStore implements ObjectStore {
     return transport.findLastFailure();
   }
 
+  /** Obtains credentials, and describes their source without a secret. */
+  public CompletableFuture<String> describeCredentials() {
+    return requestExecutor.submitOperation(
+        () -> {
+          var unused = transport.getCredentials().resolveCredentials();
+          return transport.getCredentials().getName();
+        });
+  }
+
+  /**
+   * Needs the permissions {@code s3:GetLifecycleConfiguration} and {@code s3:GetBucketVersioning}.
+   */
+  public CompletableFuture<BucketConfiguration> readBucketConfiguration() {
+    return listingExecutor.submitOperation(
+        () -> BucketConfiguration.readConfiguration(transport, rootPrefix));
+  }
+
   @Override
   public void close() {
     requestExecutor.close();

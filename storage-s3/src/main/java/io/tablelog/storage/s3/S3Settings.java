@@ -107,10 +107,6 @@ public final class S3Settings {
         || endpoints.stream().anyMatch(endpoint -> "https".equals(endpoint.getScheme()));
   }
 
-  boolean usesPathStyle() {
-    return variables.findBoolean(Variables.PATH_STYLE).orElse(!endpoints.isEmpty());
-  }
-
   /** Returns the ARN of the access point through which {@code bucket} is reached, if it has one. */
   Optional<String> findAccessPoint(String bucket) {
     Map<String, String> arnsByBucket = new HashMap<>();

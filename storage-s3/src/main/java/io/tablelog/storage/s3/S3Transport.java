@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +45,7 @@ final class S3Transport implements AutoCloseable {
   private final String bucketName;
   private final String bucket;
   private final Duration requestTimeout;
+  private final ClientOptions clientOptions;
   private final WriteOptions writeOptions;
   private final EndpointBalancer<Route> balancer;
   private final SdkHttpClient httpClient;
@@ -55,15 +55,13 @@ final class S3Transport implements AutoCloseable {
   private volatile Optional<String> lastFailure = Optional.empty();
   private volatile boolean closed;
 
-  /** An endpoint's name for messages, and the override that selects it. */
-  private record Route(String name, AwsRequestOverrideConfiguration overrides) {}
-
   S3Transport(S3Settings settings, String bucketName) {
     this.bucketName = bucketName;
     Optional<String> accessPoint = settings.findAccessPoint(bucketName);
     bucket = accessPoint.orElse(bucketName);
     requestTimeout = settings.getRequestTimeout();
     writeOptions = WriteOptions.parseVariables(settings.getVariables());
+    clientOptions = ClientOptions.parseSettings(settings, accessPoint.isPresent());
     stsHttpClient =
         new Lazy<>(() -> HttpClients.configureClient(settings, /* usesTls= */ true).build());
     credentials = CredentialSource.selectSource(settings, stsHttpClient::getValue);
@@ -73,18 +71,17 @@ final class S3Transport implements AutoCloseable {
         new S3HttpClient(
             startInBackground(HttpClients.configureClient(settings, settings.usesTls())::build),
             !settings.getEndpoints().isEmpty());
-    client =
-        startInBackground(
-            () ->
-                S3Clients.createClient(settings, accessPoint.isPresent(), httpClient, credentials));
+    client = startInBackground(() -> clientOptions.createClient(settings, httpClient, credentials));
     startThread(SdkInitializer::initializeRequestPath);
-    balancer = new EndpointBalancer<>(listRoutes(settings), System::nanoTime);
+    balancer = new EndpointBalancer<>(Route.listRoutes(settings), System::nanoTime);
   }
 
   /** Returns the {@code bucket} parameter of requests: a name or the ARN of an access point. */
   String getBucket() {
     return bucket;
   }
+
+  boolean validatesReads() { return clientOptions.validatesReads(); }
 
   WriteOptions getWriteOptions() {
     return writeOptions;
@@ -160,20 +157,6 @@ final class S3Transport implements AutoCloseable {
     if (stsHttpClient.hasValue()) {
       stsHttpClient.close();
     }
-  }
-
-  private static List<Route> listRoutes(S3Settings settings) {
-    if (settings.getEndpoints().isEmpty()) {
-      return List.of(
-          new Route(
-              "Amazon S3 in " + settings.getRegion(),
-              AwsRequestOverrideConfiguration.builder().build()));
-    }
-    return settings.getEndpoints().stream()
-        .map(
-            endpoint ->
-                new Route(endpoint.getAuthority(), S3Clients.createEndpointOverride(endpoint)))
-        .toList();
   }
 
   /** The socket timeout covers reads only; a write to a paused peer would block forever. */

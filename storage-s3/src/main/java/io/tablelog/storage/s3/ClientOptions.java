@@ -1,9 +1,8 @@
 package io.tablelog.storage.s3;
 
-import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -12,28 +11,41 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
-/** Configures the AWS SDK's S3 client. */
-final class S3Clients {
-  private S3Clients() {}
+/**
+ * The validated options of the AWS SDK's S3 client. Absent request checksums are left to the SDK.
+ */
+record ClientOptions(
+    boolean usesPathStyle,
+    boolean requesterPays,
+    Optional<RequestChecksumCalculation> requestChecksums,
+    boolean validatesReads) {
+  static ClientOptions parseSettings(S3Settings settings, boolean usesAccessPoint) {
+    Variables variables = settings.getVariables();
+    return new ClientOptions(
+        !usesAccessPoint
+            && variables
+                .findBoolean(Variables.PATH_STYLE)
+                .orElse(!settings.getEndpoints().isEmpty()),
+        variables.findBoolean(Variables.REQUESTER_PAYS).orElse(false),
+        variables.findChoice(
+            "AWS_REQUEST_CHECKSUM_CALCULATION", List.of(RequestChecksumCalculation.values())),
+        variables.findChoice(
+            "AWS_RESPONSE_CHECKSUM_VALIDATION", List.of(ResponseChecksumValidation.values())).map(ResponseChecksumValidation.WHEN_SUPPORTED::equals).orElse(true));
+  }
 
   /**
    * Creates a client that sends each request once. After a lost response, the SDK's own retry would
    * get 412 for the caller's successful create.
    */
-  static S3Client createClient(
-      S3Settings settings,
-      boolean usesAccessPoint,
-      SdkHttpClient httpClient,
-      AwsCredentialsProvider credentials) {
-    Variables variables = settings.getVariables();
+  S3Client createClient(
+      S3Settings settings, SdkHttpClient httpClient, AwsCredentialsProvider credentials) {
     ClientOverrideConfiguration.Builder overrides =
         ClientOverrideConfiguration.builder()
             .retryStrategy(AwsRetryStrategy.doNotRetry())
             .defaultProfileFile(settings.getProfile().files().get())
             .defaultProfileName(settings.getProfile().name());
-    if (variables.findBoolean(Variables.REQUESTER_PAYS).orElse(false)) {
+    if (requesterPays) {
       overrides.putHeader("x-amz-request-payer", "requester");
     }
     S3ClientBuilder builder =
@@ -42,7 +54,7 @@ final class S3Clients {
             .credentialsProvider(credentials)
             .httpClient(httpClient)
             .overrideConfiguration(overrides.build())
-            .forcePathStyle(settings.usesPathStyle() && !usesAccessPoint)
+            .forcePathStyle(usesPathStyle)
             .useArnRegion(true)
             // Older compatible services require Content-MD5 for DeleteObjects, and reject chunked
             // bodies.
@@ -50,23 +62,7 @@ final class S3Clients {
             .serviceConfiguration(
                 service -> service.chunkedEncodingEnabled(false).expectContinueEnabled(false));
     settings.getEndpoints().stream().findFirst().ifPresent(builder::endpointOverride);
-    variables
-        .findChoice(
-            "AWS_REQUEST_CHECKSUM_CALCULATION", List.of(RequestChecksumCalculation.values()))
-        .ifPresent(builder::requestChecksumCalculation);
-    variables
-        .findChoice(
-            "AWS_RESPONSE_CHECKSUM_VALIDATION", List.of(ResponseChecksumValidation.values()))
-        .ifPresent(builder::responseChecksumValidation);
+    requestChecksums.ifPresent(builder::requestChecksumCalculation);
     return builder.build();
-  }
-
-  /** Returns the override that sends a request to {@code endpoint}. */
-  static AwsRequestOverrideConfiguration createEndpointOverride(URI endpoint) {
-    S3EndpointProvider rules = S3EndpointProvider.defaultProvider();
-    S3EndpointProvider provider =
-        parameters ->
-            rules.resolveEndpoint(parameters.toBuilder().endpoint(endpoint.toString()).build());
-    return AwsRequestOverrideConfiguration.builder().endpointProvider(provider).build();
   }
 }

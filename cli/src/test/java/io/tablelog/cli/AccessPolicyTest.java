@@ -1,0 +1,121 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.server.ServerSettings;
+import io.tablelog.server.TableServer;
+import io.tablelog.testing.MinioServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tries the manual's roles on MinIO. */
+@EnabledIfEnvironmentVariable(named = MinioServer.EXECUTABLE_VARIABLE, matches = ".+")
+class AccessPolicyTest {
+  @TempDir private static Path directory;
+  private static MinioServer minio;
+  private static String rowsFile;
+
+  @BeforeAll
+  static void startServer() throws IOException, InterruptedException {
+    minio = MinioServer.startServer(directory);
+    rowsFile = Files.writeString(directory.resolve("rows.csv"), "id\n1\n2\n").toString();
+    createRunner("Server", "").runText("create", "other", "--schema=id bigint");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    minio.close();
+  }
+
+  @Test
+  void allowsEachRoleItsWorkAndNoMore() throws IOException {
+    CommandRunner writer = createRunner("Direct writer", "direct");
+    writer.runText("create", "direct", "--schema=id bigint");
+    writer.runText("append", "direct", rowsFile, "--no-batch-id");
+    writer.runText("delete", "direct", "--where=id = 1", "--no-batch-id");
+    writer.runText("checkpoint", "direct");
+    assertDenied(writer, "append", "other", rowsFile, "--no-batch-id");
+
+    CommandRunner reader = createRunner("Reader", "direct");
+    assertThat(reader.runJson("query", "SELECT id FROM direct")).hasToString("[{\"id\":2}]");
+    assertDenied(reader, "append", "direct", rowsFile, "--no-batch-id");
+    assertDenied(reader, "files", "other");
+
+    writer.runText("overwrite", "direct", rowsFile, "--where=true", "--no-batch-id");
+    assertDenied(writer, "cleanup", "direct", "--retention=0s");
+    assertThat(
+            createRunner("Server", "")
+                .runJson("cleanup", "direct", "--retention=0s")
+                .get("removed_file_count")
+                .asInt())
+        .isPositive();
+
+    // Unlike Amazon S3, MinIO applies the encryption condition to the parts of an upload too.
+    assertThat(writer.runCommand("doctor", "direct").output())
+        .contains("PASS  create-if-absent", "WARN  delete");
+    assertThat(reader.runText("doctor", "direct", "--read-only"))
+        .contains("PASS  read")
+        .doesNotContain("FAIL");
+    assertThat(reader.runCommand("doctor", "direct").output())
+        .contains("FAIL  write", "s3:PutObject");
+  }
+
+  @Test
+  void allowsWriterWithoutAccessToTheLogToCommitOnlyThroughServers() throws IOException {
+    CommandRunner administrator = createRunner("Server", "");
+    administrator.runText("create", "served", "--schema=id bigint");
+    Map<String, String> environment = administrator.environment();
+    CommandRunner writer = createRunner("Writer through servers", "served");
+    try (TableServer server =
+        TableServer.startServer(
+            ServerSettings.builder(environment.get("TABLELOG_WAREHOUSE"))
+                .setEnvironment(environment)
+                .setPort(0)
+                .setHttpPort(0)
+                .setWarmsUp(false)
+                .build())) {
+      String servers = "--servers=" + server.getAddress();
+      writer.runText("append", "served", rowsFile, "--no-batch-id", servers);
+      writer.runText("delete", "served", "--where=id = 1", "--no-batch-id", servers);
+      assertThat(writer.runJson("query", "SELECT id FROM served", servers))
+          .hasToString("[{\"id\":2}]");
+    }
+    assertDenied(writer, "append", "served", rowsFile, "--no-batch-id");
+  }
+
+  @Test
+  void explainsMissingEncryptionHeadersAndWrongSecret() throws IOException {
+    CommandRunner runner = createRunner("Server", "");
+    runner
+        .environment()
+        .keySet()
+        .removeAll(Set.of("TABLELOG_S3_ENCRYPTION", "TABLELOG_S3_KMS_KEY_ID"));
+    assertDenied(runner, "append", "other", rowsFile, "--no-batch-id");
+    assertThat(runner.runCommand("doctor").output())
+        .contains("FAIL  write", "TABLELOG_S3_ENCRYPTION");
+
+    runner.environment().put("AWS_SECRET_ACCESS_KEY", "wrong");
+    assertThat(runner.runCommand("doctor").output()).contains("FAIL  credentials");
+    runner.environment().remove("TABLELOG_S3_ROLE_ARN");
+    assertThat(runner.runCommand("doctor").output())
+        .contains("FAIL  read", "SignatureDoesNotMatch");
+  }
+
+  private static void assertDenied(CommandRunner runner, String... arguments) {
+    CommandRunner.Result result = runner.runCommand(arguments);
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errorOutput()).containsAnyOf("AccessDenied", "HTTP 403");
+  }
+
+  private static CommandRunner createRunner(String role, String tableName) throws IOException {
+    return new CommandRunner(ManualPolicies.createEnvironment(minio, role, tableName));
+  }
+}

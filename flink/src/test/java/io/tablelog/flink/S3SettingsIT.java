@@ -1,0 +1,42 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.MinioServer;
+import org.apache.flink.table.api.TableEnvironment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+
+/** Connects the shaded jar to MinIO with nothing but the settings of Flink's S3 file system. */
+@EnabledIfEnvironmentVariable(named = MinioServer.EXECUTABLE_VARIABLE, matches = ".+")
+class S3SettingsIT extends FlinkFixture {
+  private static final String WAREHOUSE = "s3a://" + MinioServer.BUCKET + "/warehouse";
+
+  @Test
+  void commitsWithTheClusterConfiguration() throws Exception {
+    try (MinioServer minio = MinioServer.startServer(directory);
+        Catalog remote =
+            Catalog.builder()
+                .setWarehouse(WAREHOUSE)
+                .setEnvironment(minio.createEnvironment())
+                .build()) {
+      Table table = remote.createTable("t", TableDefinition.parseText("id bigint, p string", "p"));
+      TableEnvironment tables = TableEnvironment.create(createConfiguration());
+      tables
+          .getConfig()
+          .set("parallelism.default", "2")
+          .set("fs.s3a.bucket." + MinioServer.BUCKET + ".endpoint", minio.getEndpoint().toString())
+          .set("s3.endpoint.region", "us-east-1")
+          .set("s3.access-key", MinioServer.ACCESS_KEY_ID)
+          .set("s3.secret-key", MinioServer.SECRET_ACCESS_KEY);
+      tables.executeSql(
+          "CREATE TABLE t (id BIGINT, p STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s')"
+              .formatted(WAREHOUSE));
+      tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
+      assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.spark.session.DriverResources;
+import io.tablelog.testing.MinioServer;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.security.alias.CredentialProvider;
+import org.apache.hadoop.security.alias.CredentialProviderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+
+/** Connects the shaded jar to MinIO with nothing but the cluster's S3A settings. */
+@EnabledIfEnvironmentVariable(named = MinioServer.EXECUTABLE_VARIABLE, matches = ".+")
+class S3aSettingsIT extends SparkFixture {
+  private static final String PREFIX = "fs.s3a.bucket." + MinioServer.BUCKET + ".";
+  private static final String ENCRYPTION_POLICY =
+      """
+      {"Version": "2012-10-17", "Statement": [
+        {"Effect": "Allow", "Action": "s3:*", "Resource": "arn:aws:s3:::*"},
+        {"Effect": "Deny", "Action": "s3:PutObject", "Resource": "arn:aws:s3:::*",
+         "Condition": {"StringNotEquals": {"s3:x-amz-server-side-encryption": "AES256"}}}]}""";
+
+  @Test
+  void writesWithTheRoleEncryptionAndCredentialStoreOfHadoop() throws Exception {
+    Configuration hadoop = spark.sparkContext().hadoopConfiguration();
+    try (MinioServer minio = MinioServer.startServer(directory)) {
+      Map.of(
+              "endpoint",
+              minio.getEndpoint().toString(),
+              "endpoint.region",
+              "us-east-1",
+              "access.key",
+              MinioServer.ACCESS_KEY_ID,
+              "encryption.algorithm",
+              "AES256",
+              "aws.credentials.provider",
+              "org.apache.hadoop.fs.s3a.auth.AssumedRoleCredentialProvider",
+              "assumed.role.arn",
+              "arn:aws:iam::123456789012:role/test",
+              "assumed.role.sts.endpoint",
+              minio.getEndpoint().toString(),
+              "assumed.role.policy",
+              ENCRYPTION_POLICY)
+          .forEach((option, value) -> hadoop.set(PREFIX + option, value));
+      hadoop.set(
+          CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH,
+          "localjceks://file" + directory.resolve("secrets.jceks"));
+      CredentialProvider secrets = CredentialProviderFactory.getProviders(hadoop).get(0);
+      secrets.createCredentialEntry(
+          PREFIX + "secret.key", MinioServer.SECRET_ACCESS_KEY.toCharArray());
+      secrets.flush();
+      spark.conf().set("spark.sql.catalog.s3a", TablelogCatalog.class.getName());
+      spark
+          .conf()
+          .set("spark.sql.catalog.s3a.warehouse", "s3a://" + MinioServer.BUCKET + "/warehouse");
+
+      runSql(
+          "CREATE TABLE s3a.default.t AS SELECT id FROM range(3)",
+          "UPDATE s3a.default.t SET id = 10 WHERE id = 1");
+      assertThat(queryRows("SELECT sum(id) FROM s3a.default.t")).containsExactly("12");
+      DriverResources.getCurrent().closeWarehouses();
+    } finally {
+      hadoop.unset(CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH);
+    }
+  }
+}

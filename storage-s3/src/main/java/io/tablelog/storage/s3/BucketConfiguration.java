@@ -1,0 +1,119 @@
+package io.tablelog.storage.s3;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.services.s3.model.ExpirationStatus;
+import software.amazon.awssdk.services.s3.model.GetBucketVersioningResponse;
+import software.amazon.awssdk.services.s3.model.LifecycleExpiration;
+import software.amazon.awssdk.services.s3.model.LifecycleRule;
+import software.amazon.awssdk.services.s3.model.LifecycleRuleFilter;
+import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * The parts of a bucket's lifecycle and versioning configuration that affect one prefix.
+ *
+ * @param destructiveRuleIds the enabled rules that may delete its current objects, or move them to
+ *     a storage class that cannot be read at once
+ * @param noncurrentExpirationDays the shortest time after which all of its noncurrent versions are
+ *     deleted
+ */
+public record BucketConfiguration(
+    List<String> destructiveRuleIds,
+    boolean abortsIncompleteUploads,
+    boolean isVersioned,
+    OptionalInt noncurrentExpirationDays) {
+  private static final Set<String> ARCHIVE_CLASSES = Set.of("GLACIER", "DEEP_ARCHIVE");
+
+  static BucketConfiguration readConfiguration(S3Transport transport, String prefix) {
+    List<LifecycleRule> rules = Retries.retryOperation(() -> readRules(transport));
+    GetBucketVersioningResponse versioning =
+        Retries.retryOperation(
+            () ->
+                transport.sendRequest(
+                    SdkHttpMethod.GET,
+                    "?versioning",
+                    (client, overrides) ->
+                        client.getBucketVersioning(
+                            request ->
+                                request
+                                    .bucket(transport.getBucket())
+                                    .overrideConfiguration(overrides))));
+    // A bucket whose versioning is suspended keeps its earlier versions.
+    return summarizeRules(rules, versioning.status() != null, prefix);
+  }
+
+  static BucketConfiguration summarizeRules(
+      List<LifecycleRule> allRules, boolean isVersioned, String prefix) {
+    List<LifecycleRule> rules =
+        allRules.stream()
+            .filter(rule -> rule.status() == ExpirationStatus.ENABLED && !requiresTag(rule))
+            .filter(
+                rule -> prefix.startsWith(getPrefix(rule)) || getPrefix(rule).startsWith(prefix))
+            .toList();
+    List<LifecycleRule> coveringRules =
+        rules.stream().filter(rule -> prefix.startsWith(getPrefix(rule))).toList();
+    return new BucketConfiguration(
+        rules.stream()
+            .filter(BucketConfiguration::isDestructive)
+            .map(rule -> Objects.toString(rule.id(), "(unnamed)"))
+            .toList(),
+        coveringRules.stream().anyMatch(rule -> rule.abortIncompleteMultipartUpload() != null),
+        isVersioned,
+        coveringRules.stream()
+            .map(LifecycleRule::noncurrentVersionExpiration)
+            .filter(
+                expiration ->
+                    expiration != null
+                        && expiration.noncurrentDays() != null
+                        && expiration.newerNoncurrentVersions() == null)
+            .mapToInt(NoncurrentVersionExpiration::noncurrentDays)
+            .min());
+  }
+
+  private static List<LifecycleRule> readRules(S3Transport transport) {
+    return transport.sendRequest(
+        SdkHttpMethod.GET,
+        "?lifecycle",
+        (client, overrides) -> {
+          try {
+            return client
+                .getBucketLifecycleConfiguration(
+                    request ->
+                        request.bucket(transport.getBucket()).overrideConfiguration(overrides))
+                .rules();
+          } catch (S3Exception response) {
+            if (S3Errors.getCode(response).equals("NoSuchLifecycleConfiguration")) {
+              return List.of();
+            }
+            throw response;
+          }
+        });
+  }
+
+  private static boolean isDestructive(LifecycleRule rule) {
+    LifecycleExpiration expiration = rule.expiration();
+    return (expiration != null && (expiration.days() != null || expiration.date() != null))
+        || rule.transitions().stream()
+            .anyMatch(transition -> ARCHIVE_CLASSES.contains(transition.storageClassAsString()));
+  }
+
+  /** Tablelog tags no object. */
+  private static boolean requiresTag(LifecycleRule rule) {
+    LifecycleRuleFilter filter = rule.filter();
+    return filter != null
+        && (filter.tag() != null || (filter.and() != null && !filter.and().tags().isEmpty()));
+  }
+
+  @SuppressWarnings("deprecation") // Older rules have a prefix instead of a filter.
+  private static String getPrefix(LifecycleRule rule) {
+    LifecycleRuleFilter filter = rule.filter();
+    if (filter == null) {
+      return Objects.toString(rule.prefix(), "");
+    }
+    return Objects.toString(filter.and() == null ? filter.prefix() : filter.and().prefix(), "");
+  }
+}

@@ -1,0 +1,238 @@
+package io.tablelog.storage.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.ThrottledException;
+import io.tablelog.storage.s3.MockService.Request;
+import io.tablelog.storage.s3.MockService.Response;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Obtains credentials from mocks of STS and of IAM Identity Center. */
+class CredentialSourceTest {
+  private static final String ROLE = "arn:aws:iam::123456789012:role/writer";
+
+  @AutoClose private final MockService service = new MockService();
+  @AutoClose private final MockService identityService = new MockService();
+  @TempDir private Path directory;
+
+  /** Writes one object with the settings of its process's environment. */
+  static final class WriterMain {
+    private WriterMain() {}
+
+    public static void main(String[] arguments) {
+      try (ObjectStore store = ObjectStores.openStore("s3://bucket")) {
+        store.putObject("key", new byte[1]).join();
+      }
+    }
+  }
+
+  @BeforeEach
+  void answerAsSts() {
+    identityService.setScript(CredentialSourceTest::grantRole);
+  }
+
+  @Test
+  void assumesRoleOnceForManyRequests() {
+    try (ObjectStore store = openStoreWithRole()) {
+      store.putObject("first", new byte[1]).join();
+      store.putObject("second", new byte[1]).join();
+    }
+    assertThat(identityService.getRequests())
+        .singleElement()
+        .satisfies(
+            request -> {
+              assertThat(request.getHeader("Authorization")).contains("Credential=user-key/");
+              assertThat(request.body()).contains("ExternalId=partner");
+            });
+    assertSignedWithRole();
+  }
+
+  @Test
+  void reportsThrottlingByStsAndRecovers() {
+    identityService.setScript(request -> createStsError(400, "Throttling", "Rate exceeded"));
+    Map<String, String> environment = service.createEnvironment();
+    environment.putAll(
+        Map.of(
+            Variables.STS_ENDPOINT,
+            identityService.getEndpoint(),
+            "AWS_ROLE_ARN",
+            ROLE,
+            "AWS_WEB_IDENTITY_TOKEN_FILE",
+            writeFile("token", "web-token").toString()));
+    try (ObjectStore store = ObjectStores.openStore("s3://bucket", environment)) {
+      assertThatThrownBy(store.putObject("key", new byte[1])::join)
+          .hasCauseInstanceOf(ThrottledException.class)
+          .hasMessageContainingAll(ROLE, "Rate exceeded");
+      assertThat(store.findLastFailure()).get().asString().contains("Rate exceeded");
+      answerAsSts();
+      store.putObject("key", new byte[1]).join();
+    }
+    assertThat(identityService.getRequests())
+        .allMatch(request -> request.body().contains("WebIdentityToken=web-token"));
+    assertSignedWithRole();
+  }
+
+  @Test
+  void doesNotContinueWithAnotherIdentityWhenRoleIsDenied() {
+    identityService.setScript(request -> createStsError(403, "AccessDenied", "not authorized"));
+    try (ObjectStore store = openStoreWithRole()) {
+      assertThatThrownBy(store.createIfAbsent("key", new byte[1])::join)
+          .hasMessageContainingAll(ROLE, "not authorized");
+    }
+    assertThat(service.getRequests()).isEmpty();
+  }
+
+  @Test
+  void readsKeysRegionAndEndpointFromProfile() {
+    Path configuration =
+        writeFile(
+            "config", "[profile lake]\nregion=eu-north-1\nendpoint_url=" + service.getEndpoint());
+    Path credentials =
+        writeFile(
+            "credentials", "[lake]\naws_access_key_id=profile-key\naws_secret_access_key=secret");
+    Map<String, String> environment =
+        new HashMap<>(
+            Map.of(
+                Variables.PROFILE,
+                "lake",
+                "AWS_CONFIG_FILE",
+                configuration.toString(),
+                "AWS_SHARED_CREDENTIALS_FILE",
+                credentials.toString()));
+    try (ObjectStore store = ObjectStores.openStore("s3://bucket", environment)) {
+      store.putObject("key", new byte[1]).join();
+    }
+    assertThat(service.getRequests().get(0).getHeader("Authorization"))
+        .contains("Credential=profile-key/", "/eu-north-1/");
+    environment.putAll(service.createEnvironment());
+    environment.put(Variables.PROFILE, "absent");
+    assertThatThrownBy(() -> ObjectStores.openStore("s3://bucket", environment))
+        .hasMessageContaining("AWS_PROFILE=absent");
+  }
+
+  @Test
+  void assumesRoleOfProfile() throws Exception {
+    writeFile(".aws/config", "[default]\nsource_profile=user\nrole_arn=" + ROLE);
+    writeFile(
+        ".aws/credentials", "[user]\naws_access_key_id=user-key\naws_secret_access_key=secret");
+    runWriterProcess();
+    assertSignedWithRole();
+  }
+
+  @Test
+  void usesCachedTokenOfSsoProfile() throws Exception {
+    writeFile(
+        ".aws/config",
+        """
+        [default]
+        sso_session=company
+        sso_account_id=123456789012
+        sso_role_name=writer
+        [sso-session company]
+        sso_region=eu-west-1
+        sso_start_url=https://company.invalid/start
+        """);
+    String cacheName =
+        HexFormat.of()
+            .formatHex(MessageDigest.getInstance("SHA-1").digest("company".getBytes(UTF_8)));
+    writeFile(
+        ".aws/sso/cache/" + cacheName + ".json",
+        """
+        {"accessToken": "sso-token", "expiresAt": "2200-01-01T00:00:00Z"}""");
+    identityService.setScript(
+        request ->
+            Response.createSuccess(
+                """
+        {"roleCredentials": {"accessKeyId": "role-key", "secretAccessKey": "secret",
+          "sessionToken": "role-token", "expiration": 7000000000000}}"""));
+    runWriterProcess();
+    assertThat(identityService.getRequests().get(0).getHeader("x-amz-sso_bearer_token"))
+        .isEqualTo("sso-token");
+    assertSignedWithRole();
+  }
+
+  private ObjectStore openStoreWithRole() {
+    return service.openStore(
+        Map.of(
+            Variables.STS_ENDPOINT,
+            identityService.getEndpoint(),
+            Variables.ROLE_ARN,
+            ROLE,
+            Variables.ROLE_EXTERNAL_ID,
+            "partner"));
+  }
+
+  /**
+   * The SDK's profile providers read endpoints and the home directory from the real environment.
+   */
+  private void runWriterProcess() throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                WriterMain.class.getName())
+            .redirectErrorStream(true);
+    builder.environment().clear();
+    builder.environment().putAll(identityService.createEnvironment());
+    builder
+        .environment()
+        .putAll(Map.of("HOME", directory.toString(), Variables.S3_ENDPOINT, service.getEndpoint()));
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  private void assertSignedWithRole() {
+    assertThat(service.getRequests())
+        .isNotEmpty()
+        .allSatisfy(
+            request -> {
+              assertThat(request.getHeader("Authorization")).contains("Credential=role-key/");
+              assertThat(request.getHeader("x-amz-security-token")).isEqualTo("role-token");
+            });
+  }
+
+  private Path writeFile(String name, String content) {
+    try {
+      Path file = directory.resolve(name);
+      Files.createDirectories(file.getParent());
+      return Files.writeString(file, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Response grantRole(Request request) {
+    String action =
+        request.body().contains("WebIdentity") ? "AssumeRoleWithWebIdentity" : "AssumeRole";
+    return Response.createSuccess(
+        """
+        <%1$sResponse><%1$sResult><Credentials><AccessKeyId>role-key</AccessKeyId>
+        <SecretAccessKey>secret</SecretAccessKey><SessionToken>role-token</SessionToken>
+        <Expiration>2200-01-01T00:00:00Z</Expiration></Credentials></%1$sResult></%1$sResponse>"""
+            .formatted(action));
+  }
+
+  private static Response createStsError(int status, String code, String message) {
+    return new Response(
+        status,
+        "<ErrorResponse><Error><Code>%s</Code><Message>%s</Message></Error></ErrorResponse>"
+            .formatted(code, message),
+        Map.of());
+  }
+}
