@@ -25,6 +25,23 @@ The digits are `100 + 377 n mod 610`. These are Fibonacci numbers, so consecutiv
 
 One lease above 3,500 writes a second still depends on S3 splitting within it, by the random file names.
 
+## The other keys at ten times the load
+
+This too is arithmetic, for 3,000 writers at 300 commits a second and 20,000 dashboards at 2,000 plans a second. A prefix allows 5,500 reads a second.
+
+| Keys | Requests a second | Within the limit |
+|---|---|---|
+| Streams' data files | 600 writes over 610 ranges | Yes, even if S3 never splits the prefix |
+| Deletions: 10 million merged and 52 million compacted files a day | 720 on average, over the same ranges | Yes, even unsplit, because [they take only the free rate](throttling.md) |
+| 200 copy-on-write merges | 160,000 writes | Only once S3 has split `data/` at least 46 times. Until then uploads are throttled, and so are commits that still share their partition. |
+| `log/`, writes | about 16, at any load, because each waits for the previous one | Yes |
+| `log/`, reads by servers | about 140 for each server in `kobalt.json`, mostly head probes, which all waiting plans share | Yes, up to about 40 servers for one table |
+| `log/` and packs, reads by dashboards without servers | 2,000 times about 17, because each is 10 s behind | No. At the user's own load it is 3,400. |
+| Exported manifests, read by stock Iceberg clients that cache nothing | 2,000 times 4 | Only if S3 splits between the manifests; server planning reads none |
+
+So no further key is spread. Hashing log keys would not help the dashboards much: they all read the same newest objects, and S3 cannot split one key. It would also
+change the one name that every released client must find. That load needs servers.
+
 ## What went wrong
 
 Ids no longer order leases. A search for comparisons found cleanup's and the checkpointer's, and missed the Iceberg export's, which its test of hourly replacement caught.

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,9 +72,11 @@ class MinioDemoTest implements DemoDeployment {
 
   @Test
   void passesEveryCheck() throws Exception {
-    try (DemoScenario scenario = new DemoScenario(this, directory, System.out::println)) {
+    List<String> events = new CopyOnWriteArrayList<>();
+    try (DemoScenario scenario = new DemoScenario(this, directory, events::add)) {
       assertThat(scenario.runScenario()).isNotEmpty().allMatch(Check::passed);
     }
+    assertThat(events).contains("FAULT  Killed MinIO");
     assertThat(getServerLog()).content().doesNotContain("AccessDenied");
   }
 

@@ -30,8 +30,11 @@ record ClientOptions(
         variables.findBoolean(Variables.REQUESTER_PAYS).orElse(false),
         variables.findChoice(
             "AWS_REQUEST_CHECKSUM_CALCULATION", List.of(RequestChecksumCalculation.values())),
-        variables.findChoice(
-            "AWS_RESPONSE_CHECKSUM_VALIDATION", List.of(ResponseChecksumValidation.values())).map(ResponseChecksumValidation.WHEN_SUPPORTED::equals).orElse(true));
+        variables
+            .findChoice(
+                "AWS_RESPONSE_CHECKSUM_VALIDATION", List.of(ResponseChecksumValidation.values()))
+            .map(ResponseChecksumValidation.WHEN_SUPPORTED::equals)
+            .orElse(true));
   }
 
   /**

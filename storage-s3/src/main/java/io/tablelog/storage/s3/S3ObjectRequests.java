@@ -1,7 +1,5 @@
 package io.tablelog.storage.s3;
 
-import software.amazon.awssdk.services.s3.model.ChecksumMode;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
@@ -14,6 +12,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -126,9 +126,19 @@ final class S3ObjectRequests {
   /** Reads an object, or its {@code range}. The result is empty if the key is absent. */
   <T> Optional<T> readObject(String key, @Nullable String range, BodyReader<T> reader) {
     // The SDK verifies a checksum only if the request asks for it, and a range has none.
-    GetObjectRequest.Builder request = GetObjectRequest.builder().bucket(transport.getBucket()).key(key).range(range).checksumMode(range == null && transport.validatesReads() ? ChecksumMode.ENABLED : null);
-    return transport.sendRequest(SdkHttpMethod.GET, key, (client, overrides) -> {
-      try (ResponseInputStream<GetObjectResponse> body = client.getObject(request.overrideConfiguration(overrides).build())) {
+    GetObjectRequest.Builder request =
+        GetObjectRequest.builder()
+            .bucket(transport.getBucket())
+            .key(key)
+            .range(range)
+            .checksumMode(
+                range == null && transport.validatesReads() ? ChecksumMode.ENABLED : null);
+    return transport.sendRequest(
+        SdkHttpMethod.GET,
+        key,
+        (client, overrides) -> {
+          try (ResponseInputStream<GetObjectResponse> body =
+              client.getObject(request.overrideConfiguration(overrides).build())) {
             return Optional.of(reader.readBody(body));
           } catch (S3Exception response) {
             if (S3Errors.isKeyAbsent(response)) {

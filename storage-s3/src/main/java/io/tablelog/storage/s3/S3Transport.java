@@ -81,7 +81,9 @@ final class S3Transport implements AutoCloseable {
     return bucket;
   }
 
-  boolean validatesReads() { return clientOptions.validatesReads(); }
+  boolean validatesReads() {
+    return clientOptions.validatesReads();
+  }
 
   WriteOptions getWriteOptions() {
     return writeOptions;

@@ -25,9 +25,14 @@ import org.junit.jupiter.api.io.TempDir;
 class CredentialSourceTest {
   private static final String ROLE = "arn:aws:iam::123456789012:role/writer";
 
-  @AutoClose private final MockService service = new MockService();
-  @AutoClose private final MockService identityService = new MockService();
+  @AutoClose private final MockService service;
+  @AutoClose private final MockService identityService;
   @TempDir private Path directory;
+
+  CredentialSourceTest() throws IOException {
+    service = new MockService();
+    identityService = new MockService();
+  }
 
   /** Writes one object with the settings of its process's environment. */
   static final class WriterMain {

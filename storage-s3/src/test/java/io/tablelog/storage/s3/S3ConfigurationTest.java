@@ -25,8 +25,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class S3ConfigurationTest {
   private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
 
-  @AutoClose private final MockService service = new MockService();
-  @AutoClose private final MockService proxy = new MockService();
+  @AutoClose private final MockService service;
+  @AutoClose private final MockService proxy;
+
+  S3ConfigurationTest() throws IOException {
+    service = new MockService();
+    proxy = new MockService();
+  }
 
   @Test
   void satisfiesPolicyThatRequiresEncryptionHeaders(@TempDir Path directory) throws IOException {

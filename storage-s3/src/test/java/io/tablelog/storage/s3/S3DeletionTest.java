@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.MockService.Response;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,11 @@ class S3DeletionTest {
   private static final long SECOND = 1_000_000_000;
   private static final int WRITE_LIMIT = 3_500;
 
-  @AutoClose private final MockService service = new MockService();
+  @AutoClose private final MockService service;
+
+  S3DeletionTest() throws IOException {
+    service = new MockService();
+  }
 
   @Test
   void resendsOnlyThrottledKeys() {
