@@ -34,9 +34,9 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   static final int HAS_FIELD_IDS = 1;
 
   /** Follows the identity if statistics are omitted. No column's statistics start like this. */
-  private static final byte[] OMISSION_MARKER = {0, 0x40};
+  static final byte[] OMISSION_MARKER = {0, 0x40};
 
-  private static final int OMISSION_BYTE_COUNT = OMISSION_MARKER.length + Long.BYTES;
+  static final int OMISSION_BYTE_COUNT = OMISSION_MARKER.length + Long.BYTES;
 
   final byte[] bytes;
   final int offset;
@@ -387,7 +387,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return writer;
   }
 
-  private boolean hasOmissionMarker(int position) {
+  boolean hasOmissionMarker(int position) {
     return end - position >= OMISSION_MARKER.length
         && bytes[position] == OMISSION_MARKER[0]
         && bytes[position + 1] == OMISSION_MARKER[1];

@@ -42,7 +42,10 @@ final class FrontCodedStrings {
     private final ByteWriter value = new ByteWriter(64);
     private int nextIndex;
 
-    /** Returns a buffer with the string at {@code index}, which the next call overwrites. */
+    /**
+     * Returns a buffer with the string at {@code index}, which the next call overwrites. The caller
+     * may append to it.
+     */
     ByteWriter readString(int index) {
       int restartIndex = Objects.checkIndex(index, size) - index % RESTART_INTERVAL;
       if (nextIndex < restartIndex || nextIndex > index) {

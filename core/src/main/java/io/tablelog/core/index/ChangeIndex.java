@@ -21,10 +21,14 @@ final class ChangeIndex implements Cacheable {
   /** Estimates of the heap that an entry, and one of its files, take besides their encodings. */
   private static final int BYTES_PER_CHANGE = 200;
 
-  private static final int BYTES_PER_FILE = 130;
+  private static final int BYTES_PER_FILE = 110;
 
-  /** An inline file, whose {@code encoding} is a view of its entry's list. */
-  record ChangedFile(long version, ByteString encoding, boolean isRemoval) {}
+  /** An inline file, at {@code [offset, end)} of its entry's {@code list}. */
+  record ChangedFile(long version, ByteString list, int offset, int end, boolean isRemoval) {
+    FileList copyFile() {
+      return FileList.wrapTrusted(list.substring(offset, end).toByteArray());
+    }
+  }
 
   private record StagedPart(long version, StoredPart part) {}
 
@@ -132,7 +136,7 @@ final class ChangeIndex implements Cacheable {
           .filesByPartition()
           .computeIfAbsent(
               files.get(index).getPartition().toSortKeyPrefix(), key -> new ArrayList<>(2))
-          .add(new ChangedFile(version, set.getInlineFiles().substring(offset, end), isRemoval));
+          .add(new ChangedFile(version, set.getInlineFiles(), offset, end, isRemoval));
       offset = end;
     }
     for (PartReference part : set.getPartsList()) {

@@ -88,7 +88,7 @@ final class DeltaScan {
 
   private FileDelta computeDelta() {
     for (ChangedFile file : Iterables.concat(inlineFiles)) {
-      selectFiles(FileList.wrapTrusted(file.encoding().toByteArray()), file.isRemoval());
+      selectFiles(file.copyFile(), file.isRemoval());
     }
     for (FileMerger.Input input : stagedFiles) {
       input.slices().forEach(slice -> selectFiles(slice, input.isRemoval()));

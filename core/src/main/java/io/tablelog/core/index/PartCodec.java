@@ -49,15 +49,19 @@ final class PartCodec {
     if (!reference.hasEdit()) {
       return store.loadPart(reference, FILES, priority, bytes -> decodeBody(bytes, MAX_BYTE_COUNT));
     }
+    PartReference unedited = PartEdits.clearEdit(reference);
     return store.deriveValue(
         reference,
         FILES,
         () ->
-            loadPart(PartEdits.clearEdit(reference), store, priority)
+            loadPart(unedited, store, priority)
                 .thenCompose(
-                    stored ->
-                        Work.computeUrgently(
-                            store, true, () -> PartEdits.applyEdit(stored, reference.getEdit()))));
+                    stored -> {
+                      // Only the attempts to commit a part read it without its edit.
+                      store.evictCached(unedited, FILES);
+                      return Work.computeUrgently(
+                          store, true, () -> PartEdits.applyEdit(stored, reference.getEdit()));
+                    }));
   }
 
   /** Encodes {@code parts} on the background executor, then stores and caches them. */
