@@ -16,6 +16,14 @@ class ShadedJarIT {
   private static final Pattern UNRELOCATED_TYPE =
       Pattern.compile("L(com/google|com/github/benmanes|io/grpc|software/amazon)/");
 
+  @Test
+  void containsNoUnrelocatedHttpClient() throws IOException {
+    try (ZipFile jar = new ZipFile("target/tablelog-spark.jar")) {
+      assertThat(jar.stream().map(ZipEntry::getName))
+          .noneMatch(name -> name.matches("(org/apache/(hc|http)|io/netty)/.*\\.class"));
+    }
+  }
+
   /** An executor cannot deserialize a lambda whose stored signature differs from its real one. */
   @Test
   void relocatesTheSignaturesOfSerializableLambdas() throws IOException {
