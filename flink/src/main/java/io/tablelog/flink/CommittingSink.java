@@ -1,6 +1,9 @@
 package io.tablelog.flink;
 
+import io.tablelog.parquet.write.TableWriter;
+import java.nio.ByteBuffer;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
@@ -22,26 +25,37 @@ final class CommittingSink extends TablelogSink
   private static final long serialVersionUID = 1;
 
   private final SinkSettings settings;
-  private final boolean hasNamedRows;
+  private final boolean receivesBatches;
   private final UUID sinkId = UUID.randomUUID();
 
-  /** {@code hasNamedRows} states that every row carries the field names of its type. */
-  CommittingSink(SinkSettings settings, boolean hasNamedRows) {
+  /** {@code receivesBatches} states that the input is the output of a {@link BatchingOperator}. */
+  CommittingSink(SinkSettings settings, boolean receivesBatches) {
     this.settings = settings;
-    this.hasNamedRows = hasNamedRows;
+    this.receivesBatches = receivesBatches;
   }
 
   @Override
   public SinkWriter<Row> createWriter(WriterInitContext context) {
+    RunId runId = RunId.of(context.getJobInfo().getJobId(), sinkId);
+    return new TablelogSinkWriter(
+        TableClient.openTable(settings, runId.formatLeaseOwner()),
+        settings,
+        receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
+  }
+
+  private BiConsumer<TableWriter, Row> createRowConsumer(WriterInitContext context) {
     // A positional row gets the names of its type only from the serializer, which Flink skips
     // between chained operators when it reuses objects.
     UnaryOperator<Row> addFieldNames =
-        context.isObjectReuseEnabled() && !hasNamedRows
+        context.isObjectReuseEnabled()
             ? context.<Row>createInputSerializer()::copy
             : UnaryOperator.identity();
-    RunId runId = RunId.of(context.getJobInfo().getJobId(), sinkId);
-    return new TablelogSinkWriter(
-        TableClient.openTable(settings, runId.formatLeaseOwner()), settings, addFieldNames);
+    RowConverter converter = new RowConverter(settings.definition());
+    return (files, row) -> files.writeRow(converter.convertRow(addFieldNames.apply(row)));
+  }
+
+  private static void writeBatch(TableWriter files, Row record) {
+    files.writeSerializedRows(ByteBuffer.wrap(record.getFieldAs(1)));
   }
 
   @Override

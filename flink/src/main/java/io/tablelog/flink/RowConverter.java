@@ -67,7 +67,7 @@ final class RowConverter {
     return values;
   }
 
-  private static @Nullable Object convertValue(Field field, @Nullable Object value) {
+  static @Nullable Object convertValue(Field field, @Nullable Object value) {
     Type type = field.type();
     if (value == null) {
       checkArgument(field.nullable(), "Field '%s' cannot be null", field);
@@ -157,7 +157,10 @@ final class RowConverter {
         expectedClass.isInstance(value),
         "expected %s. In Flink SQL, declare timestamp as TIMESTAMP_LTZ and timestamp_ntz as TIMESTAMP",
         expectedClass.getName());
-    ValueRules.checkValue(type, Value.of(type, value));
+    if (!(value instanceof Instant time
+        && ValueRules.isCommonTimestamp(time.getEpochSecond(), time.getNano()))) {
+      ValueRules.checkValue(type, Value.of(type, value));
+    }
     return value;
   }
 }

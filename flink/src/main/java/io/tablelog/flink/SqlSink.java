@@ -1,22 +1,25 @@
 package io.tablelog.flink;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.api.common.functions.RichMapFunction;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.runtime.io.network.api.writer.SubtaskStateMapper;
+import org.apache.flink.runtime.plugable.SerializationDelegate;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
+import org.apache.flink.streaming.api.operators.ChainingStrategy;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.runtime.partitioner.StreamPartitioner;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
-import org.apache.flink.table.connector.RuntimeConverter;
 import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.runtime.typeutils.ExternalTypeInfo;
 import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.Row;
 
 /** The target of one SQL {@code INSERT}. */
@@ -51,20 +54,32 @@ final class SqlSink implements DynamicTableSink {
 
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
-    ToRowFunction toRow = new ToRowFunction(context.createDataStructureConverter(rowType));
-    return (DataStreamSinkProvider) (provider, rows) -> addSink(provider, rows, toRow);
+    BatchingOperator batching =
+        new BatchingOperator(
+            settings.definition(),
+            (RowType) rowType.getLogicalType(),
+            rowType.getChildren().stream().map(context::createDataStructureConverter).toList());
+    return (DataStreamSinkProvider) (provider, rows) -> addSink(provider, rows, batching);
   }
 
   private DataStreamSink<Row> addSink(
-      ProviderContext provider, DataStream<RowData> rows, ToRowFunction toRow) {
+      ProviderContext provider, DataStream<RowData> rows, BatchingOperator batching) {
     Optional<String> planUid = provider.generateUid("tablelog");
     String suffix = planUid.isPresent() ? "" : allocateSuffix();
     SinkSettings ownSettings =
         settings.writerId() == null
             ? settings
             : settings.withWriterId(settings.writerId() + suffix);
-    return rows.map(toRow, ExternalTypeInfo.<Row>of(rowType))
-        .sinkTo(new CommittingSink(ownSettings, /* hasNamedRows= */ true))
+    DataStream<Row> batches =
+        rows.transform(
+            "Tablelog rows", Types.ROW(Types.INT, Types.PRIMITIVE_ARRAY(Types.BYTE)), batching);
+    // The generated ids of the query's operators, which name their state, depend on this chaining.
+    ((PhysicalTransformation<?>) batches.getTransformation())
+        .setChainingStrategy(ChainingStrategy.ALWAYS);
+    return new DataStream<>(
+            rows.getExecutionEnvironment(),
+            new PartitionTransformation<>(batches.getTransformation(), new WriterSelector()))
+        .sinkTo(new CommittingSink(ownSettings, /* receivesBatches= */ true))
         .uid(planUid.orElse("tablelog-" + sqlTableName + suffix));
   }
 
@@ -84,23 +99,38 @@ final class SqlSink implements DynamicTableSink {
     return "Tablelog";
   }
 
-  private static final class ToRowFunction extends RichMapFunction<RowData, Row> {
+  /** Sends each batch to the writer that it names. */
+  private static final class WriterSelector extends StreamPartitioner<Row> {
     private static final long serialVersionUID = 1;
 
-    private final DataStructureConverter converter;
-
-    ToRowFunction(DataStructureConverter converter) {
-      this.converter = converter;
+    WriterSelector() {
+      // A checkpoint must not store batches, whose format depends on the schema and the release.
+      disableUnalignedCheckpoints();
     }
 
     @Override
-    public void open(OpenContext context) {
-      converter.open(RuntimeConverter.Context.create(getRuntimeContext().getUserCodeClassLoader()));
+    public int selectChannel(SerializationDelegate<StreamRecord<Row>> record) {
+      return record.getInstance().getValue().<Integer>getFieldAs(0) % numberOfChannels;
     }
 
     @Override
-    public Row map(RowData row) {
-      return (Row) requireNonNull(converter.toExternal(row));
+    public StreamPartitioner<Row> copy() {
+      return new WriterSelector();
+    }
+
+    @Override
+    public SubtaskStateMapper getDownstreamSubtaskStateMapper() {
+      return SubtaskStateMapper.ROUND_ROBIN;
+    }
+
+    @Override
+    public boolean isPointwise() {
+      return false;
+    }
+
+    @Override
+    public String toString() {
+      return "TABLELOG_PARTITION";
     }
   }
 }

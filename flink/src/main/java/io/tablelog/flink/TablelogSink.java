@@ -125,7 +125,7 @@ public abstract class TablelogSink implements Sink<Row> {
 
     /** Reads the table's schema, which the job uses until it is submitted again. */
     public TablelogSink build() {
-      return new CommittingSink(loadSettings(), /* hasNamedRows= */ false);
+      return new CommittingSink(loadSettings(), /* receivesBatches= */ false);
     }
 
     SinkSettings loadSettings() {

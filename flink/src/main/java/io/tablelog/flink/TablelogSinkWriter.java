@@ -7,7 +7,7 @@ import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.BiConsumer;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
@@ -19,24 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult> {
   private final TableClient client;
   private final TableDefinition definition;
-  private final UnaryOperator<Row> addFieldNames;
-  private final RowConverter converter;
+  private final BiConsumer<TableWriter, Row> writeRecord;
   private final WriterLease lease;
   private @Nullable TableWriter files;
   private boolean isEndOfInput;
 
   /** Takes ownership of {@code client}. */
-  TablelogSinkWriter(TableClient client, SinkSettings settings, UnaryOperator<Row> addFieldNames) {
+  TablelogSinkWriter(
+      TableClient client, SinkSettings settings, BiConsumer<TableWriter, Row> writeRecord) {
     this.client = client;
     this.definition = settings.definition();
-    this.addFieldNames = addFieldNames;
-    this.converter = new RowConverter(definition);
+    this.writeRecord = writeRecord;
     this.lease = new WriterLease(client.table(), settings.leaseTimeout());
   }
 
   @Override
   public void write(Row row, Context context) throws IOException {
-    @Nullable Object[] values = converter.convertRow(addFieldNames.apply(row));
     if (files == null) {
       files =
           new TableWriter(
@@ -45,7 +43,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
               lease::allocatePath,
               WriterOptions.DEFAULT);
     }
-    files.writeRow(values);
+    writeRecord.accept(files, row);
   }
 
   @Override
@@ -55,8 +53,12 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
 
   @Override
   public Collection<WriteResult> prepareCommit() throws IOException {
-    FileList finished = files == null ? FileList.EMPTY : FileList.of(files.finishFiles());
-    files = null;
+    FileList finished = FileList.EMPTY;
+    if (files != null) {
+      finished = FileList.of(files.finishFiles());
+      files.close();
+      files = null;
+    }
     return List.of(new WriteResult(finished, lease.finishBatch(isEndOfInput)));
   }
 

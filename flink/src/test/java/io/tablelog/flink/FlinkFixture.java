@@ -74,7 +74,10 @@ abstract class FlinkFixture {
 
   static TablelogSinkWriter createWriter(TablelogSink.Builder sink) {
     SinkSettings settings = sink.loadSettings();
-    return new TablelogSinkWriter(TableClient.openTable(settings, "test"), settings, row -> row);
+    return new TablelogSinkWriter(
+        TableClient.openTable(settings, "test"),
+        settings,
+        (files, row) -> files.writeRow(new RowConverter(settings.definition()).convertRow(row)));
   }
 
   static WriteResult finishBatch(TablelogSinkWriter writer) throws IOException {

@@ -1,5 +1,7 @@
 package io.tablelog.flink;
 
+import org.apache.flink.streaming.api.graph.StreamEdge;
+import org.apache.flink.streaming.api.graph.StreamNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -106,6 +108,55 @@ class SqlTest extends FlinkFixture {
         .await();
     assertThat(queryTable("t", "concat_ws(' ', id, epoch_ms(seen), points::text, counts)"))
         .containsExactly("1 5 [{'x': 2}] {k=3}");
+  }
+
+  @Test
+  void copiesEachScalarType() throws Exception {
+    catalog.dropTable("t");
+    catalog.createTable(
+        "t",
+        TableDefinition.parseText(
+            "a decimal(9, 2), b decimal(30, 3), c date, d double, e timestamp_ntz, f string, g boolean, h int"));
+    declareTable(
+        "(a DECIMAL(5, 2), b DECIMAL(5, 2), c DATE, d DOUBLE, e TIMESTAMP(9), f STRING, g BOOLEAN, h BIGINT)",
+        "");
+    String insert =
+        "INSERT INTO t VALUES (-1.25, 2.5, DATE '1969-12-31', 0.5, TIMESTAMP '1969-12-31 23:59:59.%s', 'é', true, CAST(NULL AS BIGINT))";
+    tables.executeSql(insert.formatted("123456")).await();
+
+    assertThatThrownBy(() -> tables.executeSql(insert.formatted("1234567")).await())
+        .hasStackTraceContaining("cannot hold");
+    assertThat(queryTable("t", "concat_ws(' ', a, b, c, d, e, f, g, h)"))
+        .containsExactly("-1.25 2.500 1969-12-31 0.5 1969-12-31 23:59:59.123456 é true");
+  }
+
+  /** Partition -1 has half of the rows. Only the larger input is enough to overload one writer. */
+  @ParameterizedTest
+  @CsvSource({"2000, 1", "400000, 2"})
+  void shufflesAllButHotPartitions(int rowCount, int expectedHotFileCount)
+      throws Exception {
+    catalog.dropTable("t");
+    table = catalog.createTable("t", TableDefinition.parseText("id bigint, part bigint", "part"));
+    tables.createTemporaryView("ids", environment.fromSequence(0, rowCount - 1));
+    declareTable("(id BIGINT, part BIGINT)", "");
+    tables.executeSql("INSERT INTO t SELECT f0, IF(f0 % 2 = 0, -1, f0 % 400) FROM ids").await();
+
+    assertThat(table.getSnapshot().getFileCount()).isEqualTo(200 + expectedHotFileCount);
+    assertThat(queryTable("t", "concat_ws(' ', count(*), count(DISTINCT id))"))
+        .containsExactly(rowCount + " " + rowCount);
+  }
+
+  @Test
+  void keepsBatchesOutOfUnalignedCheckpoints() {
+    environment.enableCheckpointing(1000).getCheckpointConfig().enableUnalignedCheckpoints();
+    declareTable(COLUMNS, "");
+    tables.createStatementSet().addInsertSql("INSERT INTO t VALUES (1, 'a')").attachAsDataStream();
+
+    assertThat(environment.getStreamGraph().getStreamNodes())
+        .filteredOn(node -> node.getOperatorName().equals("Tablelog rows"))
+        .flatMap(StreamNode::getOutEdges)
+        .map(StreamEdge::supportsUnalignedCheckpoints)
+        .containsExactly(false);
   }
 
   private StreamStatementSet createTwoInserts() {

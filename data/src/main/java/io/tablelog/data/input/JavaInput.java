@@ -19,9 +19,6 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
     implements Input.Rows {
   private static final TextParser TEXT = new TextParser(InputOptions.DEFAULT, NumberSyntax.JSON);
 
-  /** About 30,000 years, a tenth of the range of a timestamp. */
-  private static final long MAX_COMMON_EPOCH_SECOND = 1_000_000_000_000L;
-
   @Override
   public String getName() {
     return name;
@@ -81,8 +78,7 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
     }
     if (object instanceof Instant instant) {
       return type == PrimitiveType.TIMESTAMP
-          && Math.abs(instant.getEpochSecond()) < MAX_COMMON_EPOCH_SECOND
-          && instant.getNano() % 1000 == 0;
+          && ValueRules.isCommonTimestamp(instant.getEpochSecond(), instant.getNano());
     }
     return (type == PrimitiveType.BIGINT && object instanceof Long)
         || (type == PrimitiveType.INT && object instanceof Integer);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.parquet.batch.BatchCodec;
+import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -57,6 +60,23 @@ class RoundTripTest {
       checkSelections(Iterables.getOnlyElement(table.writeRows(options, rows)), rows);
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void serializesRowsOfEveryType() {
+    List<Object[]> rows = new RandomRows(1).createRows(table.getColumns(), 9000);
+    RowBatch decoded = new RowBatch(table.getColumns());
+    BatchCodec codec = new BatchCodec();
+    for (List<Object[]> group : Lists.partition(rows, 3500)) {
+      RowBatch batch = new RowBatch(table.getColumns());
+      BatchCodec.decodeRows(codec.encodeRows(batch), decoded);
+      group.forEach(batch::appendRow);
+      BatchCodec.decodeRows(codec.encodeRows(batch), decoded);
+    }
+
+    assertThat(TableFixture.createRows(decoded.getRowCount(), decoded::getRow))
+        .map(TableFixture::formatValue)
+        .isEqualTo(Lists.transform(rows, TableFixture::formatValue));
   }
 
   @ParameterizedTest

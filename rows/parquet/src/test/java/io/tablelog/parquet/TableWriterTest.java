@@ -70,6 +70,26 @@ class TableWriterTest {
   }
 
   @Test
+  void writesOneRowGroupForEachOfThousandsOfPartitions() {
+    TableFixture table = new TableFixture("id bigint, part int", "part");
+    List<DataFile> files =
+        table.writeRows(
+            WriterOptions.DEFAULT.withMemoryByteCount(8 << 20).withTemporaryDirectory(directory),
+            createRows(300_000, index -> new Object[] {(long) index, index % 3000}));
+
+    assertThat(files).hasSize(3000).allMatch(file -> file.getPhysicalRowCount() == 100);
+    assertThat(
+            table
+                .createReader()
+                .readFooter(files.get(0))
+                .join()
+                .footer()
+                .getMetadata()
+                .getRow_groups())
+        .hasSize(1);
+  }
+
+  @Test
   void limitsTheRowsOfAFile() {
     assertThat(
             new TableFixture("id int")

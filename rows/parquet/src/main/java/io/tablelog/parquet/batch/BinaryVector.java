@@ -12,6 +12,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -184,6 +185,24 @@ public final class BinaryVector extends ScalarVector {
       } else {
         appendBytes(vector.bytes, vector.offsets[index], vector.getLength(index));
       }
+    }
+  }
+
+  @Override
+  void serializeValues(BatchCodec codec) {
+    ByteBuffer output = codec.reserveBytes(Integer.BYTES + getByteCount());
+    output.putInt(offsets[size]).put(bytes, 0, offsets[size]).asIntBuffer().put(offsets, 1, size);
+    output.position(output.position() + size * Integer.BYTES);
+  }
+
+  @Override
+  void deserializeValues(ByteBuffer input, int count) {
+    int byteCount = input.getInt();
+    reserveValues(count, byteCount);
+    int start = offsets[size];
+    input.get(bytes, start, byteCount);
+    for (int index = 0; index < count; index++) {
+      offsets[++size] = start + input.getInt();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tablelog.parquet.batch;
 
 import io.tablelog.core.schema.Type;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,30 @@ public abstract sealed class ColumnVector permits ScalarVector, NestedVector {
 
   /** Returns the approximate size of the values in memory. */
   public abstract long getByteCount();
+
+  final void serializeVector(BatchCodec codec) {
+    ByteBuffer output = codec.reserveBytes(Integer.BYTES * (1L + nullCount)).putInt(nullCount);
+    for (int index = 0; nullCount > 0 && index < size; index++) {
+      if (isNull(index)) {
+        output.putInt(index);
+      }
+    }
+    codec.reserveBytes(Integer.BYTES).putInt(size);
+    serializeValues(codec);
+  }
+
+  /** Appends the values that {@link #serializeVector} wrote. */
+  final void deserializeVector(ByteBuffer input) {
+    for (int remainingCount = input.getInt(); remainingCount > 0; remainingCount--) {
+      markNull(size + input.getInt());
+    }
+    deserializeValues(input, input.getInt());
+  }
+
+  abstract void serializeValues(BatchCodec codec);
+
+  /** Appends {@code count} values, whose nulls are already marked. */
+  abstract void deserializeValues(ByteBuffer input, int count);
 
   abstract Object decodeObject(int index);
 

@@ -5,6 +5,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -146,6 +147,19 @@ public final class LongVector extends ScalarVector {
       values[size + offset - start] = indexes[offset] < 0 ? 0 : sourceValues[indexes[offset]];
     }
     size += end - start;
+  }
+
+  @Override
+  void serializeValues(BatchCodec codec) {
+    ByteBuffer output = codec.reserveBytes(getByteCount());
+    output.asLongBuffer().put(values, 0, size);
+    output.position(output.position() + size * Long.BYTES);
+  }
+
+  @Override
+  void deserializeValues(ByteBuffer input, int count) {
+    appendLongs(input.asLongBuffer(), count);
+    input.position(input.position() + count * Long.BYTES);
   }
 
   private void reserveValues(int count) {

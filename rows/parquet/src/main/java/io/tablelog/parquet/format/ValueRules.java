@@ -21,7 +21,17 @@ public final class ValueRules {
   private static final Range<Value> TIMESTAMPS =
       createRange(-9_223_372_022_400_000_000L, Long.MAX_VALUE - 1);
 
+  /** About 30,000 years, a tenth of the range of a timestamp. */
+  private static final long MAX_COMMON_EPOCH_SECOND = 1_000_000_000_000L;
+
   private ValueRules() {}
+
+  /**
+   * Returns true, without encoding it, for nearly every timestamp that a table can hold exactly.
+   */
+  public static boolean isCommonTimestamp(long epochSecond, int nanos) {
+    return Math.abs(epochSecond) < MAX_COMMON_EPOCH_SECOND && nanos % 1000 == 0;
+  }
 
   /** Throws {@link IllegalArgumentException} unless a column of {@code type} may hold the value. */
   public static void checkValue(Type type, Value value) {

@@ -7,6 +7,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.ColumnLoop;
+import io.tablelog.parquet.batch.BatchCodec;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.store.ScratchDirectory;
@@ -14,6 +15,7 @@ import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +43,11 @@ public final class TableWriter implements AutoCloseable {
   private static final int SIZE_CHECK_ROW_COUNT = 8;
   private static final int MAX_EXPECTED_COMPRESSION_RATIO = 4;
 
+  /** The rows of a partition are deferred if they are less than this fraction of their batch. */
+  private static final int DEFERRED_SHARE_DIVISOR = 32;
+
+  private static final long MAX_SPILLED_BYTE_COUNT = 4L << 30;
+
   private final TableDefinition definition;
   private final ObjectStore store;
   private final Supplier<String> allocatePath;
@@ -49,6 +56,7 @@ public final class TableWriter implements AutoCloseable {
   private final FileSchema schema;
   private final PartitionSplitter splitter;
   private final RowBatch pendingRows;
+  private final DeferredRows deferredRows;
   private final Map<Partition, FileEncoder> openFiles = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Partition> partitions = new HashSet<>();
   private final Deque<CompletableFuture<Void>> uploads = new ArrayDeque<>();
@@ -73,6 +81,7 @@ public final class TableWriter implements AutoCloseable {
         new FileSchema(options.hasLineage() ? RowLineage.appendColumns(columns) : columns);
     this.splitter = new PartitionSplitter(definition);
     this.pendingRows = new RowBatch(schema.getColumns());
+    this.deferredRows = new DeferredRows(schema.getColumns(), scratch);
   }
 
   /** Lets {@code loop} encode the columns of each batch concurrently. */
@@ -108,6 +117,14 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
+  /** Writes rows of {@link #getColumns} that {@link BatchCodec} has serialized. */
+  public void writeSerializedRows(ByteBuffer rows) {
+    BatchCodec.decodeRows(rows, pendingRows);
+    if (pendingRows.getByteCount() >= MAX_PENDING_BYTE_COUNT) {
+      flushPendingRows();
+    }
+  }
+
   /** Writes a batch that starts with {@link #getColumns}. The caller may reuse it afterwards. */
   public void writeBatch(RowBatch batch) {
     flushPendingRows();
@@ -118,6 +135,7 @@ public final class TableWriter implements AutoCloseable {
   public void finishOpenFiles() {
     flushPendingRows();
     try {
+      encodeDeferredRows(/* finishesFiles= */ true);
       for (Partition partition : List.copyOf(openFiles.keySet())) {
         finishFile(partition);
       }
@@ -142,7 +160,11 @@ public final class TableWriter implements AutoCloseable {
   @Override
   public void close() {
     openFiles.clear();
-    scratch.close();
+    try (scratch) {
+      deferredRows.close();
+    } catch (IOException e) {
+      throw explainFailure(e);
+    }
   }
 
   /** Returns the number of distinct partitions among the rows that are no longer pending. */
@@ -159,11 +181,42 @@ public final class TableWriter implements AutoCloseable {
   private void encodeBatch(RowBatch batch) {
     try {
       if (batch.getRowCount() > 0) {
-        splitter.splitBatch(batch, this::writeRows);
+        splitter.splitBatch(batch, this::writeOrDeferRows);
       }
     } catch (IOException e) {
       throw explainFailure(e);
     }
+  }
+
+  private void writeOrDeferRows(
+      Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end)
+      throws IOException {
+    if (!deferredRows.containsPartition(partition)) {
+      partitions.add(partition);
+      if (options.maxOpenFileCount() == 1
+          || end - start >= batch.getRowCount() / DEFERRED_SHARE_DIVISOR) {
+        writeRows(partition, batch, indexes, start, end);
+        return;
+      }
+    }
+    deferredRows.addRows(partition, batch, indexes, start, end);
+    if (deferredRows.getBufferedByteCount() > options.memoryByteCount() / 4) {
+      deferredRows.spillRows();
+      if (deferredRows.getSpilledByteCount() > MAX_SPILLED_BYTE_COUNT
+          || deferredRows.getIndexByteCount() > options.memoryByteCount() / 4) {
+        encodeDeferredRows(/* finishesFiles= */ false);
+      }
+    }
+  }
+
+  private void encodeDeferredRows(boolean finishesFiles) throws IOException {
+    for (Partition partition : deferredRows.listPartitions()) {
+      deferredRows.drainRows(partition, this::writeRows);
+      if (finishesFiles && openFiles.containsKey(partition)) {
+        finishFile(partition);
+      }
+    }
+    deferredRows.close();
   }
 
   private void writeRows(
@@ -175,7 +228,6 @@ public final class TableWriter implements AutoCloseable {
         if (openFiles.size() == options.maxOpenFileCount()) {
           finishFile(openFiles.keySet().iterator().next());
         }
-        partitions.add(partition);
         file = new FileEncoder(schema, scratch::getPath);
         openFiles.put(partition, file);
       } else {
