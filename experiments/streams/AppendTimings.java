@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** Times appends of 200 Java rows, beside two sequential PUTs. */
 public final class AppendTimings {
   private static final int WRITER_COUNT = 30;
-  private static final ExecutorService THREADS = Executors.newCachedThreadPool();
+  private static final ExecutorService THREADS = Executors.newFixedThreadPool(48);
 
   private final DataEngine engine = DataEngine.openEngine();
   private final Random random = new Random(1);

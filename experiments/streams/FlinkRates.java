@@ -39,7 +39,7 @@ public final class FlinkRates {
       String insert =
           """
           INSERT INTO t SELECT f0, CAST(h %% %d AS INT), 'tag-' || CAST(h %% 4999 AS STRING), h * 1e-3,
-            TO_TIMESTAMP_LTZ(1800000000000 + f0, 3), h FROM (SELECT f0, f0 * f0 %% 2147483647 * 48271 %% 2147483647 AS h FROM ids)
+            TO_TIMESTAMP_LTZ(1800000000000 + f0, 3), h FROM (SELECT f0, CAST(f0 * f0 %% 2147483647 AS BIGINT) * 48271 %% 2147483647 AS h FROM ids)
           """;
       var job = tables.executeSql(insert.formatted(partitionCount)).getJobClient().orElseThrow();
       millis = job.getJobExecutionResult().get().getNetRuntime();

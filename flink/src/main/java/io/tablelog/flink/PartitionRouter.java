@@ -93,7 +93,9 @@ final class PartitionRouter {
       rows.clearRows();
       rows.appendSelection(batch, rowIndexes, 0, rowIndexes.length);
     }
-    ByteBuffer bytes = codec.encodeRows(rows);
-    output.accept(Arrays.copyOf(bytes.array(), bytes.limit()), writerIndex);
+    ByteBuffer encoded = codec.encodeRows(rows);
+    byte[] bytes = new byte[encoded.remaining()];
+    encoded.get(bytes);
+    output.accept(bytes, writerIndex);
   }
 }

@@ -1,7 +1,5 @@
 package io.tablelog.flink;
 
-import org.apache.flink.streaming.api.graph.StreamEdge;
-import org.apache.flink.streaming.api.graph.StreamNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,6 +10,8 @@ import io.tablelog.core.schema.TableDefinition;
 import java.util.Map;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.graph.StreamEdge;
+import org.apache.flink.streaming.api.graph.StreamNode;
 import org.apache.flink.table.api.bridge.java.StreamStatementSet;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,8 +133,7 @@ class SqlTest extends FlinkFixture {
   /** Partition -1 has half of the rows. Only the larger input is enough to overload one writer. */
   @ParameterizedTest
   @CsvSource({"2000, 1", "400000, 2"})
-  void shufflesAllButHotPartitions(int rowCount, int expectedHotFileCount)
-      throws Exception {
+  void shufflesAllButHotPartitions(int rowCount, int expectedHotFileCount) throws Exception {
     catalog.dropTable("t");
     table = catalog.createTable("t", TableDefinition.parseText("id bigint, part bigint", "part"));
     tables.createTemporaryView("ids", environment.fromSequence(0, rowCount - 1));

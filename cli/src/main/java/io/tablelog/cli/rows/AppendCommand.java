@@ -1,5 +1,8 @@
 package io.tablelog.cli.rows;
 
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.log.LogHint;
+import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
@@ -14,6 +17,13 @@ import picocli.CommandLine.Command;
       "  tablelog append tags day/*.parquet --no-batch-id"
     })
 public final class AppendCommand extends FileJobCommand {
+
+  @Override
+  Job prepareJob(Catalog catalog, DataEngine engine, String name) {
+    // With servers, the upload would be the first storage request, which takes 0.1 s longer.
+    var unused = catalog.getObjectStore().headObject(TableNames.validateName(name) + "/" + LogHint.KEY);
+    return super.prepareJob(catalog, engine, name);
+  }
 
   @Override
   Job createJob(DataEngine engine, Table table) {

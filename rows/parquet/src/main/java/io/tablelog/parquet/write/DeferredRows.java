@@ -54,10 +54,6 @@ final class DeferredRows implements Closeable {
     this.scratch = scratch;
   }
 
-  boolean containsPartition(Partition partition) {
-    return partitions.containsKey(partition);
-  }
-
   List<Partition> listPartitions() {
     return List.copyOf(partitions.keySet());
   }
@@ -116,10 +112,13 @@ final class DeferredRows implements Closeable {
     bufferedByteCount = 0;
   }
 
-  /** Removes the rows of {@code partition}, and passes them to {@code sink} in their order. */
+  /** Removes any rows of {@code partition}, and passes them to {@code sink} in their order. */
   void drainRows(Partition partition, PartitionSplitter.RowSink<IOException> sink)
       throws IOException {
-    PartitionRows rows = requireNonNull(partitions.remove(partition));
+    PartitionRows rows = partitions.remove(partition);
+    if (rows == null) {
+      return;
+    }
     RowBatch batch = new RowBatch(columns);
     for (Segment segment : rows.segments) {
       byte[] bytes = new byte[segment.byteCount()];
@@ -132,6 +131,7 @@ final class DeferredRows implements Closeable {
       }
     }
     if (rows.buffer != null) {
+      bufferedByteCount -= rows.bufferByteCount;
       batch.appendRange(rows.buffer, 0, rows.buffer.getRowCount());
     }
     sink.writeRows(partition, batch, null, 0, batch.getRowCount());

@@ -6,8 +6,8 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.BatchCodec;
+import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.store.ScratchDirectory;
@@ -191,13 +191,12 @@ public final class TableWriter implements AutoCloseable {
   private void writeOrDeferRows(
       Partition partition, RowBatch batch, int @Nullable [] indexes, int start, int end)
       throws IOException {
-    if (!deferredRows.containsPartition(partition)) {
-      partitions.add(partition);
-      if (options.maxOpenFileCount() == 1
-          || end - start >= batch.getRowCount() / DEFERRED_SHARE_DIVISOR) {
-        writeRows(partition, batch, indexes, start, end);
-        return;
-      }
+    partitions.add(partition);
+    if (options.maxOpenFileCount() == 1
+        || end - start >= batch.getRowCount() / DEFERRED_SHARE_DIVISOR) {
+      deferredRows.drainRows(partition, this::writeRows);
+      writeRows(partition, batch, indexes, start, end);
+      return;
     }
     deferredRows.addRows(partition, batch, indexes, start, end);
     if (deferredRows.getBufferedByteCount() > options.memoryByteCount() / 4) {
