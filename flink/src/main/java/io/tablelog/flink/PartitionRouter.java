@@ -7,7 +7,6 @@ import io.tablelog.parquet.batch.BatchCodec;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.write.PartitionSplitter;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;

@@ -1,9 +1,8 @@
 package io.tablelog.cli.rows;
 
-import io.tablelog.core.service.TableNames;
-import io.tablelog.core.log.LogHint;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
 import picocli.CommandLine.Command;
@@ -21,7 +20,7 @@ public final class AppendCommand extends FileJobCommand {
   @Override
   Job prepareJob(Catalog catalog, DataEngine engine, String name) {
     // With servers, the upload would be the first storage request, which takes 0.1 s longer.
-    var unused = catalog.getObjectStore().headObject(TableNames.validateName(name) + "/" + LogHint.KEY);
+    var unused = catalog.getObjectStore().headObject(TableNames.validateName(name));
     return super.prepareJob(catalog, engine, name);
   }
 
