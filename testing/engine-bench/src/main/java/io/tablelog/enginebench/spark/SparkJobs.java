@@ -48,6 +48,9 @@ public record SparkJobs(Deployment deployment, TableFormat format, List<Job> job
         for (int batchNumber = 0; batchNumber < WARM_UP_BATCH_COUNT; batchNumber++) {
           table.runBatch(job, batchNumber);
         }
+        if (job.kind() == Job.Kind.SPARK_STREAM) {
+          createStream(table, job).runFirstBatch();
+        }
       }
     }
   }
@@ -56,11 +59,17 @@ public record SparkJobs(Deployment deployment, TableFormat format, List<Job> job
     session.sparkContext().setLocalProperty("spark.scheduler.pool", job.getName());
     SparkTable table = new SparkTable(session, format, Deployment.TABLE);
     if (job.kind() == Job.Kind.SPARK_STREAM || job.kind() == Job.Kind.STREAM_MERGE) {
-      new SparkStream(table, job, deployment.directory() + "/checkpoints/" + job.getName())
-          .runStream(recorder);
+      createStream(table, job).runStream(recorder);
     } else {
       recorder.runBatches(job, batchNumber -> table.runBatch(job, batchNumber));
     }
+  }
+
+  private SparkStream createStream(SparkTable table, Job job) {
+    return new SparkStream(
+        table,
+        job,
+        "%s/checkpoints/%s/%s".formatted(deployment.directory(), table.name(), job.getName()));
   }
 
   private static void runCompactions(SparkSession spark, PeerFormat peer, Recorder recorder) {

@@ -16,6 +16,19 @@ import org.apache.spark.sql.streaming.Trigger;
 record SparkStream(SparkTable table, Job job, String checkpointLocation) {
   private static final long POLL_INTERVAL_MS = 200;
 
+  /** Runs one batch without timing it, which loads the classes of the streaming path. */
+  void runFirstBatch() {
+    try {
+      StreamingQuery query = startQuery();
+      while (query.lastProgress() == null) {
+        query.awaitTermination(POLL_INTERVAL_MS);
+      }
+      query.stop();
+    } catch (StreamingQueryException | TimeoutException failure) {
+      throw new IllegalStateException("The warm-up of job=" + job.getName() + " failed", failure);
+    }
+  }
+
   void runStream(Recorder recorder) {
     recorder.declareBatches(job);
     recorder.waitUntil(job.getPhase());
