@@ -88,8 +88,9 @@ class RowChangeTest extends SparkFixture {
           UPDATE a SET v = run_hook(v) + 1 | null,1,11 x,2,21
           DELETE FROM a WHERE run_hook(v) = 10 | x,2,20
           UPDATE a SET v = 0 WHERE run_hook(id) NOT IN (SELECT id FROM range(1)) | null,1,0 x,2,0
-          MERGE INTO a USING (SELECT id, run_hook(id) v FROM range(2, 4)) s ON a.id = s.id \
+          MERGE INTO a USING s ON a.id = s.id \
           WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT * | null,1,10 x,2,2 null,3,3
+          CALL lake.system.merge('a', 's', 'id') | null,1,10 x,2,2 null,3,3
           """)
   void keepsTheValuesOfAConcurrentlyAddedColumn(String statement, String expectedRows) {
     runSql("CREATE TABLE a (id BIGINT, v BIGINT)", "INSERT INTO a VALUES (1, 10)");
@@ -98,7 +99,9 @@ class RowChangeTest extends SparkFixture {
             runConcurrently("ALTER TABLE a ADD COLUMN note STRING"),
             runConcurrently("INSERT INTO a VALUES (2, 20, 'x')"));
     registerHook(() -> changes.forEach(Runnable::run));
-    runSql(statement);
+    runSql(
+        "CREATE OR REPLACE TEMPORARY VIEW s AS SELECT id, run_hook(id) v FROM range(2, 4)",
+        statement);
     assertThat(queryRows("SELECT note, id, v FROM a"))
         .containsExactlyInAnyOrder(expectedRows.split(" "));
   }

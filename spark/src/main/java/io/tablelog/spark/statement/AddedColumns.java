@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -39,29 +40,31 @@ record AddedColumns(TableVersion analyzed, Schema currentSchema) {
 
   /** Adds the columns to the target and to each clause. */
   RowChange extendChange(RowChange change) {
-    // The target of a TRUNCATE is no scan of the table.
-    if (!(change.target() instanceof DataSourceV2Relation relation)) {
-      return change;
-    }
     List<Attribute> columns =
         Seqs.stream(Expressions.createRelation(currentSchema).output()).toList();
-    List<AttributeReference> output =
-        insertValues(
-            Seqs.stream(relation.output()).toList(), columns, AttributeReference.class::cast);
     return new RowChange(
-        relation.copy(
-            relation.table(),
-            Seqs.collect(output.stream()),
-            relation.catalog(),
-            relation.identifier(),
-            relation.options(),
-            relation.timeTravelSpec()),
+        extendTarget(change.target(), columns),
         change.source(),
         change.joinCondition(),
         extendClauses(change.matched(), columns, column -> column),
         extendClauses(change.notMatched(), columns, column -> new Literal(null, column.dataType())),
         extendClauses(change.notMatchedBySource(), columns, column -> column),
         change.checksCardinality());
+  }
+
+  private LogicalPlan extendTarget(LogicalPlan target, List<Attribute> columns) {
+    List<Attribute> output =
+        insertValues(Seqs.stream(target.output()).toList(), columns, column -> column);
+    // The target of TRUNCATE or CALL merge is an empty local relation.
+    return target instanceof DataSourceV2Relation relation
+        ? relation.copy(
+            relation.table(),
+            Seqs.collect(output.stream().map(AttributeReference.class::cast)),
+            relation.catalog(),
+            relation.identifier(),
+            relation.options(),
+            relation.timeTravelSpec())
+        : LocalRelation.fromExternalRows(Seqs.collect(output.stream()), Seqs.of());
   }
 
   private boolean mayReadColumn(LogicalPlan command, String name) {
