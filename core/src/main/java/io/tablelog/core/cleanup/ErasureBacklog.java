@@ -50,7 +50,8 @@ public record ErasureBacklog(
     return Math.max(0, erasableSequence - erasedSequence);
   }
 
-  static long getErasedSequence(Erasure erasure) {
+  /** Returns the {@link #erasedSequence} of a table whose header has {@code erasure}. */
+  public static long getErasedSequence(Erasure erasure) {
     return Math.min(
         erasure.getProgress().getCompactedSequence(), erasure.getProgress().getRedactedSequence());
   }

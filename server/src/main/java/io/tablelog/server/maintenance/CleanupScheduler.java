@@ -126,10 +126,7 @@ public final class CleanupScheduler implements AutoCloseable {
     long nowNanos = scheduler.getNanoTime();
     pool.listEngines()
         .forEach(
-            engine ->
-                engine
-                    .findState()
-                    .ifPresent(state -> trackCommits(engine.getName(), state, nowNanos)));
+            engine -> engine.findState().ifPresent(state -> trackCommits(engine, state, nowNanos)));
     long hour = getEpochHour();
     if (hour != listedHour) {
       listedHour = hour;
@@ -146,9 +143,11 @@ public final class CleanupScheduler implements AutoCloseable {
         .forEach(entry -> startPass(entry.getKey(), entry.getValue(), nowNanos));
   }
 
-  private void trackCommits(String name, TableState state, long nowNanos) {
+  private void trackCommits(TableEngine engine, TableState state, long nowNanos) {
+    String name = engine.getName();
     String writer = state.position().writerAddress();
     if (writer.equals(address)) {
+      erasureMetrics.trackState(engine, state, options);
       TrackedTable table = tables.computeIfAbsent(name, unused -> new TrackedTable(nowNanos));
       if (table.version != state.getVersion()) {
         table.version = state.getVersion();

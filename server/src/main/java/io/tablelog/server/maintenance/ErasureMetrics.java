@@ -5,19 +5,28 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.Erasure;
+import io.tablelog.core.state.TableState;
 import io.tablelog.server.metrics.ServerMetrics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The erasure backlog of each table, as of its last cleanup pass on this server. Thread-safe. */
+/** The erasure backlog of each table, as this server last read it. Thread-safe. */
 final class ErasureMetrics {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureMetrics.class);
 
   private final Map<String, ErasureBacklog> backlogs = new ConcurrentSkipListMap<>();
+  private final Map<String, Progress> progressByTable = new ConcurrentHashMap<>();
+
+  private record Progress(long erasedSequence, boolean hasBacklog) {
+    static final Progress INITIAL = new Progress(0, false);
+  }
 
   ErasureMetrics(ServerMetrics metrics) {
     metrics.addTableGauge(
@@ -35,6 +44,19 @@ final class ErasureMetrics {
         "tablelog_erasure_delays",
         "The pins, leases and missing upgrades that delay erasure. The server's log names them.",
         () -> Maps.transformValues(backlogs, backlog -> backlog.delays().size()));
+  }
+
+  /** Starts {@link #updateBacklog} if {@code state} changes the oldest deadline. */
+  void trackState(TableEngine engine, TableState state, CleanupOptions options) {
+    Erasure erasure = state.getHeader().getErasure();
+    long erasedSequence = ErasureBacklog.getErasedSequence(erasure);
+    Progress progress =
+        new Progress(erasedSequence, erasure.getErasableSequence() > erasedSequence);
+    Progress previous = progressByTable.put(engine.getName(), progress);
+    if (!progress.equals(Objects.requireNonNullElse(previous, Progress.INITIAL))) {
+      // After a failure, the next cleanup pass reads the backlog.
+      var unused = updateBacklog(engine, options);
+    }
   }
 
   /** Reads the backlog of the table of {@code engine}, and logs each new delay. */
@@ -57,5 +79,6 @@ final class ErasureMetrics {
   /** Drops the series of a table that another server cleans. */
   void removeTable(String name) {
     backlogs.remove(name);
+    progressByTable.remove(name);
   }
 }

@@ -28,6 +28,7 @@ class ErasureIT extends UpgradeFixture {
 
     upgradeAndPurge();
 
+    runCommand(NEW, List.of(), "verify", TABLE);
     MoreFiles.deleteRecursively(
         getWarehouse().resolve(TABLE + "/metadata"), RecursiveDeleteOption.ALLOW_INSECURE);
     assertRows(NEW, List.of(), "0:a:1 2:b:1");
@@ -51,6 +52,5 @@ class ErasureIT extends UpgradeFixture {
     assertThat(startCommand(NEW, List.of(), purge).awaitSuccess()).contains("erased");
 
     assertThat(ObjectText.findFiles(getWarehouse(), SECRET)).isEmpty();
-    runCommand(NEW, List.of(), "verify", TABLE);
   }
 }
