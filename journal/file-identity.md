@@ -43,6 +43,6 @@ These were the plans when the encoding was fixed. [deletion-vectors.md](deletion
 - **Statistics by column.** A checkpoint can hold descriptions with their content hashes, and the columns elsewhere. A scan must give an addition at least the columns that it gives its removal. A writer that
   re-adds a file with a new vector needs the complete description. [That design](statistics-by-column.md) has its own entry.
 - **Redaction.** A redacted log object keeps every digest. A replay can meet a redacted addition with a complete removal, which is the dangerous order above, so a scan must confirm any selected addition
-  that omits statistics by a lookup without the predicate. Partition values are part of the identity: erasing those of a removed file needs a replay that matches by path, and drops both of its records.
+  that omits statistics by a lookup without the predicate. Partition values are part of the identity: erasing those of a removed file needs a replay that matches by path, and drops both of its records. [A simpler design](erasure.md) avoided both problems.
 - **Partition specifications.** A partition names its field ids, so files of several specifications can share the index. Key ranges must be computed for each specification, and a part's summary
   must stop assuming one list of fields.

@@ -110,6 +110,28 @@ class ErasureTest extends ScenarioTest {
   }
 
   @Test
+  void waitsForTheRetentionOfACheckpointThatSavesALongReplay() {
+    appendAndClose(SECRET);
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+    deleteRows(SECRET);
+    loop.advanceTime(Duration.ofDays(8));
+    cluster.checkpointObjectCount = Long.MAX_VALUE;
+    CheckedTable writer = openTable();
+    for (int index = 0; index < 2100; index++) {
+      appendRow(writer, "a");
+    }
+
+    runCleanup(CleanupOptions.DEFAULT);
+    assertThat(listKeysWithSecret()).isNotEmpty().allMatch(key -> key.startsWith("metadata/"));
+    assertThat(readBacklog().oldestDeadline()).isPresent();
+
+    loop.advanceTime(Duration.ofDays(8));
+    runCleanup(CleanupOptions.DEFAULT);
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(readBacklog().oldestDeadline()).isEmpty();
+  }
+
+  @Test
   void spreadsTheRedactionOfABusyLog() {
     CheckedTable writer = openTable();
     Cluster.Client cleaner = startClient();
