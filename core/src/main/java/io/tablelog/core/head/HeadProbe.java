@@ -2,6 +2,7 @@ package io.tablelog.core.head;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.TableState;
@@ -19,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * end, and a later one hedges a slow one. Thread-safe.
  */
 public final class HeadProbe {
-  private static final Duration PROBE_SPACING = Duration.ofMillis(10);
+  private static final Duration MINIMUM_PROBE_SPACING = Duration.ofMillis(10);
+
+  /** On a saturated server, more frequent probes would only slow each other down. */
+  private static final int PROBES_PER_ROUND_TRIP = 4;
+
   private static final int MAXIMUM_IN_FLIGHT_COUNT = 12;
 
   /** A state unconfirmed for longer may be far behind, and one probe at a time catches up. */
@@ -46,12 +51,15 @@ public final class HeadProbe {
   private int inFlightCount;
   private boolean timerRunning;
   private long lastProbeNanos;
+  private long spacingNanos = MINIMUM_PROBE_SPACING.toNanos();
   private boolean everConfirmed;
   private long confirmedNanos;
   private long lastFoundSequence;
   private long lastFoundNanos;
-  private boolean changeSeen;
   private long lastChangeNanos;
+
+  /** The objects that have followed each other closely, up to {@link #lastChangeNanos}. */
+  private long recentObjectCount;
 
   public HeadProbe(LogFollower follower, Scheduler scheduler) {
     this.follower = follower;
@@ -136,7 +144,7 @@ public final class HeadProbe {
         return;
       }
       startNanos = scheduler.getNanoTime();
-      long delayNanos = lastProbeNanos + PROBE_SPACING.toNanos() - startNanos;
+      long delayNanos = lastProbeNanos + spacingNanos - startNanos;
       if (inFlightCount > 0 && delayNanos > 0) {
         startTimer(Duration.ofNanos(delayNanos));
         return;
@@ -163,13 +171,22 @@ public final class HeadProbe {
         : follower.catchUpFromHint();
   }
 
-  /** On a table that is being written, the next object often exists, so probe past it at once. */
+  /**
+   * On a table that is being written, the next object often exists, so probe past it at once. A
+   * short series of objects predicts no long one, or every quiet table would get wide probes.
+   */
   private int chooseWindowSize(long nowNanos) {
-    if (!changeSeen || confirmedNanos - lastChangeNanos > CHANGING_PERIOD.toNanos()) {
+    if (!isChanging()) {
       return 1;
     }
-    long expectedObjectCount = (nowNanos - confirmedNanos) / TYPICAL_OBJECT_INTERVAL.toNanos();
-    return (int) Math.min(MAXIMUM_WINDOW_SIZE, Math.max(2, expectedObjectCount + 1));
+    long expectedObjectCount =
+        Math.min(
+            recentObjectCount, (nowNanos - confirmedNanos) / TYPICAL_OBJECT_INTERVAL.toNanos());
+    return (int) Longs.constrainToRange(expectedObjectCount + 1, 2, MAXIMUM_WINDOW_SIZE);
+  }
+
+  private boolean isChanging() {
+    return recentObjectCount > 0 && confirmedNanos - lastChangeNanos <= CHANGING_PERIOD.toNanos();
   }
 
   private void startTimer(Duration delay) {
@@ -198,6 +215,9 @@ public final class HeadProbe {
           served.subMap(failure == null ? 0 : probeNumber, probeNumber + 1);
       answered = List.copyOf(callers.values());
       callers.clear();
+      if (failure == null && !answered.isEmpty()) {
+        recordRoundTrip(scheduler.getNanoTime() - startNanos);
+      }
     }
     for (CompletableFuture<Void> future : answered) {
       if (failure == null) {
@@ -209,6 +229,13 @@ public final class HeadProbe {
     startProbeIfDue();
   }
 
+  /** The cap keeps one slow probe from delaying the next callers. */
+  private void recordRoundTrip(long nanos) {
+    spacingNanos =
+        Longs.constrainToRange(
+            nanos / PROBES_PER_ROUND_TRIP, MINIMUM_PROBE_SPACING.toNanos(), 2 * spacingNanos);
+  }
+
   private void recordHead(long startNanos) {
     long sequence = follower.getState().getSequence();
     // A few objects after a long pause indicate a slow table, which a wide window would only cost.
@@ -216,8 +243,8 @@ public final class HeadProbe {
     if (everConfirmed
         && objectCount > 0
         && (startNanos - lastFoundNanos) / objectCount <= CHANGING_PERIOD.toNanos()) {
+      recentObjectCount = objectCount + (isChanging() ? recentObjectCount : 0);
       lastChangeNanos = startNanos;
-      changeSeen = true;
     }
     lastFoundSequence = sequence;
     lastFoundNanos = startNanos;

@@ -16,6 +16,9 @@ public final class LogSearch {
   private static final int FAN_OUT = 16;
   private static final int WINDOW_GROWTH_FACTOR = 6;
 
+  /** After a single probe, because a quiet table is rarely more than a few objects ahead. */
+  private static final int SECOND_WINDOW_SIZE = 3;
+
   /** A longer backlog is skipped by search, because a checkpoint covers most of it. */
   private static final int MAXIMUM_WINDOW_SIZE = 256;
 
@@ -66,7 +69,10 @@ public final class LogSearch {
             index ->
                 index < windowSize
                     ? completedFuture(knownSequence + index)
-                    : findHead(log, knownSequence + windowSize, windowSize * WINDOW_GROWTH_FACTOR));
+                    : findHead(
+                        log,
+                        knownSequence + windowSize,
+                        windowSize == 1 ? SECOND_WINDOW_SIZE : windowSize * WINDOW_GROWTH_FACTOR));
   }
 
   /**

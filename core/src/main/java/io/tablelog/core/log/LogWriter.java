@@ -67,8 +67,10 @@ public final class LogWriter {
             readBackDelay.getDelay().plus(transferTime),
             () -> {
               // Absence and failure leave the outcome to the create.
-              var unused =
-                  log.findFile(sequence).thenAccept(found -> found.ifPresent(winner::complete));
+              if (!readBackDelay.isSaturated()) {
+                var unused =
+                    log.findFile(sequence).thenAccept(found -> found.ifPresent(winner::complete));
+              }
             });
     Futures.observeOutcome(
         store

@@ -9,6 +9,7 @@ import io.tablelog.core.service.RequestClass;
 import io.tablelog.core.service.TableRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,12 +39,12 @@ final class Route {
 
   private Route(
       List<ServerMonitor> ranks,
-      int preferredRank,
+      List<ServerMonitor> servers,
       boolean carriesCommits,
       RequestWindow window,
       RequestWindow renewalWindow) {
     this.ranks = ranks;
-    this.servers = preferredRank == 0 ? ranks : moveToFront(ranks, ranks.get(preferredRank));
+    this.servers = servers;
     this.carriesCommits = carriesCommits;
     this.window = window;
     this.renewalWindow = renewalWindow;
@@ -52,15 +53,25 @@ final class Route {
   /** Returns a route that prefers the last known committer. */
   static Route createForCommits(List<ServerMonitor> ranks, Scheduler scheduler) {
     return new Route(
-        ranks, 0, true, new RequestWindow(scheduler, null), new RequestWindow(scheduler, null));
+        ranks, ranks, true, new RequestWindow(scheduler, null), new RequestWindow(scheduler, null));
   }
 
-  /** Returns a route that prefers the server at {@code rank}. */
-  static Route createForReads(List<ServerMonitor> ranks, int rank, RequestWindow window) {
-    return new Route(ranks, rank, false, window, window);
+  /**
+   * Returns a route that prefers the read server with {@code index}. The first rank commits, so it
+   * is the last of the read servers.
+   */
+  static Route createForReads(List<ServerMonitor> ranks, int index, RequestWindow window) {
+    List<ServerMonitor> servers = new ArrayList<>(ranks);
+    Collections.rotate(servers, -1);
+    return new Route(
+        ranks,
+        index == 0 ? servers : moveToFront(servers, servers.get(index)),
+        false,
+        window,
+        window);
   }
 
-  /** Returns the preferred server, and then the others by rank. Empty in direct mode. */
+  /** Returns the servers from the most preferred down. Empty in direct mode. */
   List<ServerMonitor> getServers() {
     return servers;
   }

@@ -38,15 +38,15 @@ public final class ServerRouter {
   private static final int MAX_WAITING_READ_COUNT =
       Ints.saturatedCast(Runtime.getRuntime().maxMemory() / (8 << 10));
 
-  /** A route without a {@code readRank} carries the table's commits. */
-  private record RouteKey(String table, OptionalInt readRank) {}
+  /** A route without a {@code readServerIndex} carries the table's commits. */
+  private record RouteKey(String table, OptionalInt readServerIndex) {}
 
   private final Scheduler scheduler;
   private final Map<String, ServerMonitor> members = new TreeMap<>();
   private final @Nullable TableService directService;
   private final Duration fallbackDelay;
   private final int readServerCount;
-  private final AtomicLong nextReadRank;
+  private final AtomicLong nextReadServerIndex;
   private final AtomicInteger waitingReadCapacity = new AtomicInteger(MAX_WAITING_READ_COUNT);
   private final LoadingCache<RouteKey, Route> routes =
       CacheBuilder.newBuilder()
@@ -71,7 +71,7 @@ public final class ServerRouter {
     this.directService = directService;
     this.fallbackDelay = settings.fallbackDelay();
     this.readServerCount = Ints.constrainToRange(connections.size(), 1, settings.readServerCount());
-    this.nextReadRank = new AtomicLong(scheduler.nextRandomLong());
+    this.nextReadServerIndex = new AtomicLong(scheduler.nextRandomLong());
     connections.forEach(
         (address, connection) ->
             members.put(
@@ -97,8 +97,8 @@ public final class ServerRouter {
       Scheduler handleScheduler, Duration timeout, Supplier<String> describeDelay) {
     CallSettings settings =
         new CallSettings(handleScheduler, timeout, fallbackDelay, directService, describeDelay);
-    OptionalInt readRank =
-        OptionalInt.of(Math.floorMod(nextReadRank.getAndIncrement(), readServerCount));
+    OptionalInt readServerIndex =
+        OptionalInt.of(Math.floorMod(nextReadServerIndex.getAndIncrement(), readServerCount));
     return new TableService() {
       @Override
       public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
@@ -107,7 +107,7 @@ public final class ServerRouter {
           return new RoutedCall<>(settings, route, request, scheduler.getCommitCallbackExecutor())
               .startCall(context);
         }
-        Route route = routes.getUnchecked(new RouteKey(request.getTable(), readRank));
+        Route route = routes.getUnchecked(new RouteKey(request.getTable(), readServerIndex));
         warmPreferredServer(route, request);
         return new RoutedCall<>(settings, route, request, scheduler.getReadCallbackExecutor())
             .startCall(context);
@@ -123,10 +123,12 @@ public final class ServerRouter {
     ranks.stream()
         .limit(PRECONNECTED_SERVER_COUNT)
         .forEach(server -> scheduler.execute(server::openConnection));
-    return key.readRank().isEmpty()
+    return key.readServerIndex().isEmpty()
         ? Route.createForCommits(ranks, scheduler)
         : Route.createForReads(
-            ranks, key.readRank().getAsInt(), new RequestWindow(scheduler, waitingReadCapacity));
+            ranks,
+            key.readServerIndex().getAsInt(),
+            new RequestWindow(scheduler, waitingReadCapacity));
   }
 
   /** Copies a read to a recovering server, which loads the table while a warm one still answers. */

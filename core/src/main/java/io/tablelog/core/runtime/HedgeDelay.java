@@ -21,6 +21,14 @@ public final class HedgeDelay {
   }
 
   /**
+   * Returns whether even the longest delay is too short. Requests then wait in a queue, which
+   * copies would only lengthen.
+   */
+  public synchronized boolean isSaturated() {
+    return estimateNanos > (1 - STEP) * MAXIMUM_NANOS;
+  }
+
+  /**
    * The steps up and down cancel when a share {@code quantile} of the samples is below the
    * estimate.
    */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One idempotent storage request, sent again when it is slow or fails, until a copy succeeds. While
- * the store throttles, a slow request gets no second copy.
+ * the store throttles or is saturated, a slow request gets no second copy.
  */
 final class HedgedCall<T> {
   /** No copy is sent after this time. Copies in flight run to the store's own timeout. */
@@ -66,7 +66,7 @@ final class HedgedCall<T> {
       if (result.isDone() || inFlightCount == MAXIMUM_IN_FLIGHT_COUNT) {
         return;
       }
-      if (inFlightCount > 0 && throttling.isThrottling()) {
+      if (inFlightCount > 0 && (throttling.isThrottling() || hedgeDelay.isSaturated())) {
         if (canRetry()) {
           scheduleCopy(MAXIMUM_BACKOFF);
         }

@@ -126,7 +126,7 @@ class ServerRouterTest {
     assertThat(commitWithin(600)).isEqualTo(1);
     assertThat(commitWithin(65)).isEqualTo(1);
     assertThat(List.of(readWithin(createService(), 65), readWithin(createService(), 65)))
-        .containsOnly(1L);
+        .containsOnly(1L, 2L);
   }
 
   @Test
@@ -221,7 +221,8 @@ class ServerRouterTest {
   void keepsCommitsOnAnOverloadedServerAndSpillsReads() {
     servers.get(0).failureCode = Code.OVERLOADED;
     servers.get(1).failureCode = Code.OVERLOADED;
-    assertThat(readWithin(service, 70)).isEqualTo(2);
+    assertThat(List.of(readWithin(createService(), 70), readWithin(createService(), 70)))
+        .containsOnly(2L);
     scheduler.scheduleTask(Duration.ofMillis(500), () -> servers.get(0).failureCode = null);
     assertThat(commitWithin(2000)).isEqualTo(0);
     assertThat(servers.get(1).commits).isEmpty();
@@ -233,56 +234,56 @@ class ServerRouterTest {
       TableService reader = createService();
       assertThat(readWithin(reader, 65)).isEqualTo(readWithin(reader, 65));
     }
-    assertThat(servers).extracting(server -> server.readCount).containsExactly(10, 10, 0);
+    assertThat(servers).extracting(server -> server.readCount).containsExactly(0, 10, 10);
   }
 
   @Test
   void warmsARestartedServerBeforeReadsReturnToIt() {
     TableService reader = restartServerOfReader();
-    servers.get(0).readCount = 0;
+    servers.get(1).readCount = 0;
+    assertThat(readWithin(reader, 65)).isEqualTo(2);
+    assertThat(readWithin(reader, 5000)).isEqualTo(2);
+    assertThat(servers.get(1).readCount).isEqualTo(1);
     assertThat(readWithin(reader, 65)).isEqualTo(1);
-    assertThat(readWithin(reader, 5000)).isEqualTo(1);
-    assertThat(servers.get(0).readCount).isEqualTo(1);
-    assertThat(readWithin(reader, 65)).isEqualTo(0);
   }
 
   @Test
   void keepsReadsOffARestartedServerWhileItIsMuchSlower() {
     TableService reader = restartServerOfReader();
-    servers.get(0).latency = Duration.ofSeconds(20);
+    servers.get(1).latency = Duration.ofSeconds(20);
     for (int second = 0; second < 15; second++) {
-      assertThat(readWithin(reader, 1000)).isEqualTo(1);
+      assertThat(readWithin(reader, 1000)).isEqualTo(2);
     }
-    servers.get(0).latency = Duration.ofMillis(60);
+    servers.get(1).latency = Duration.ofMillis(60);
     scheduler.runFor(Duration.ofSeconds(25));
-    assertThat(readWithin(reader, 65)).isEqualTo(0);
+    assertThat(readWithin(reader, 65)).isEqualTo(1);
   }
 
   @Test
   void keepsReadsOffARestartedServerThroughAnOutageOfStorage() {
     TableService reader = restartServerOfReader();
-    assertThat(readWithin(reader, 65)).isEqualTo(1);
+    assertThat(readWithin(reader, 65)).isEqualTo(2);
     servers.forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
     for (int second = 0; second < 60; second++) {
       assertThatThrownBy(() -> readWithin(reader, 1000))
           .hasMessageContaining("STORAGE_UNAVAILABLE");
     }
     servers.forEach(server -> server.failureCode = null);
-    assertThat(readWithin(reader, 5000)).isEqualTo(1);
-    assertThat(readWithin(reader, 65)).isEqualTo(0);
+    assertThat(readWithin(reader, 5000)).isEqualTo(2);
+    assertThat(readWithin(reader, 65)).isEqualTo(1);
   }
 
   @Test
   void endsTheRecoveryOfAServerThatKeepsRefusingCopies() {
     TableService reader = restartServerOfReader();
-    servers.get(0).failureCode = Code.OVERLOADED;
+    servers.get(1).failureCode = Code.OVERLOADED;
     for (int second = 0;
         second < ServerMonitor.Health.RECOVERING.period.toSeconds() + 10;
         second++) {
-      assertThat(readWithin(reader, 1000)).isEqualTo(1);
+      assertThat(readWithin(reader, 1000)).isEqualTo(2);
     }
-    servers.get(0).failureCode = null;
-    assertThat(readWithin(reader, 65)).isEqualTo(0);
+    servers.get(1).failureCode = null;
+    assertThat(readWithin(reader, 65)).isEqualTo(1);
   }
 
   @Test
@@ -336,7 +337,7 @@ class ServerRouterTest {
     assertThatThrownBy(() -> readWithin(service, 30_000))
         .hasMessageContaining("timeout of 30000 ms");
 
-    assertThat(servers.subList(0, 2)).allMatch(server -> server.lastContext.isCancelled());
+    assertThat(servers.subList(1, 3)).allMatch(server -> server.lastContext.isCancelled());
   }
 
   @Test
@@ -504,7 +505,7 @@ class ServerRouterTest {
     assertThat(servers.get(2).lastContext.isCancelled()).isTrue();
 
     assertThat(List.of(readWithin(createService(), 1900), readWithin(createService(), 1900)))
-        .containsOnly(1L);
+        .containsOnly(1L, 2L);
     assertThat(servers.get(0).readCount).isZero();
   }
 
@@ -542,16 +543,17 @@ class ServerRouterTest {
     return future.join();
   }
 
-  /** Returns a handle whose reads moved from server 0 to server 1 while server 0 restarted. */
+  /** Returns a handle whose reads moved from server 1 to server 2 while server 1 restarted. */
   private TableService restartServerOfReader() {
     TableService reader =
         Stream.generate(() -> router.createService(scheduler, Duration.ofSeconds(1), () -> ""))
-            .filter(candidate -> readWithin(candidate, 65) == 0)
+            .limit(servers.size())
+            .filter(candidate -> readWithin(candidate, 65) == 1)
             .findFirst()
             .orElseThrow();
-    servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
-    assertThat(readWithin(reader, 1000)).isEqualTo(1);
-    servers.get(0).failureCode = null;
+    servers.get(1).failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(readWithin(reader, 1000)).isEqualTo(2);
+    servers.get(1).failureCode = null;
     return reader;
   }
 }

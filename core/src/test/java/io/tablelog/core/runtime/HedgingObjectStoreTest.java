@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,29 @@ class HedgingObjectStoreTest {
     assertUploadSucceeds(
         Duration.ofSeconds(1),
         operation -> requestCount.incrementAndGet() == 1 ? new CompletableFuture<>() : null);
+  }
+
+  @Test
+  void sendsNoCopiesWhileAllRequestsAreSlow() {
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore store =
+        createStore(
+            operation -> {
+              requestCount.incrementAndGet();
+              return scheduler.completeAfter(Duration.ofSeconds(4));
+            });
+    Runnable putObjects =
+        () -> {
+          var puts = Stream.generate(() -> store.putObject("key", new byte[1])).limit(100).toList();
+          scheduler.runFor(Duration.ofSeconds(10));
+          assertThat(puts).allMatch(CompletableFuture::isDone);
+        };
+    putObjects.run();
+    requestCount.set(0);
+
+    putObjects.run();
+
+    assertThat(requestCount).hasValue(100);
   }
 
   @Test

@@ -35,6 +35,10 @@ public final class S3ObjectStore implements ObjectStore {
   private final BlockingExecutor requestExecutor =
       new BlockingExecutor("tablelog-s3-request", MAX_REQUEST_COUNT);
 
+  /** A conditional write is a commit, which must not wait behind a backlog of reads. */
+  private final BlockingExecutor commitExecutor =
+      new BlockingExecutor("tablelog-s3-commit", MAX_REQUEST_COUNT);
+
   /** Separate threads keep transfers, listings and deletes from delaying commits. */
   private final BlockingExecutor bulkExecutor =
       new BlockingExecutor("tablelog-s3-bulk", MAX_BULK_OPERATION_COUNT);
@@ -170,6 +174,7 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public void close() {
     requestExecutor.close();
+    commitExecutor.close();
     bulkExecutor.close();
     listingExecutor.close();
     deleter.close();
@@ -182,7 +187,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Deletions yield to a conditional write that is throttled, because commits use those. */
   private <T> CompletableFuture<T> submitConditionalWrite(Supplier<T> write) {
-    return requestExecutor.submitOperation(
+    return commitExecutor.submitOperation(
         () -> {
           try {
             return write.get();
