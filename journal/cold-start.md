@@ -1,5 +1,7 @@
 # Cold start
 
+These runs used the handwritten S3 client. [The AWS SDK's client](s3-client.md) has since replaced it.
+
 ## Problem
 
 A new process with no server must open a table and plan one partition, or append, in 0.9 s. An append

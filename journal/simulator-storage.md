@@ -48,3 +48,15 @@ Summed over three nodes, with `wrk` at saturation, a conditional PUT costs about
 The first run warmed up for 25 s, about 20 requests per node, and `s3-standard` medians were 71 and 38 ms: most code was still interpreted and most of the
 40,000 node pairs were not yet connected. After 120 s of warm-up they were within 3% of three nodes. `s3-express` stayed 30 to 70% above; its budget of
 2 to 10 ms is less than the scheduling delay of a machine at that load. The figures are in `docs/simulator.md`.
+
+## The moment at which a write applies
+
+An operation used to start after a third of its drawn latency. The commit loop reads back a slow PUT, so it always found the object long before the response, which no real store promises.
+The moment is now uniform over the latency, for reads too. Three alternating pairs of 100 s runs, with 300 writers and 2,000 dashboards on a small table and everything on one four-core machine, gave:
+
+| Moment | Append p99 (ms) | In PUT p99s | Append p50 (ms) |
+|---|---|---|---|
+| After a third | 166, 184, 181 | 1.22, 1.21, 1.18 | 97, 97, 100 |
+| Uniform | 185, 197, 196 | 1.30, 1.42, 1.26 | 95, 100, 102 |
+
+So the old model flattered the p99 by about 15 ms, or 0.12 PUT p99s, and one run of three now exceeds the target of 1.4. The read-back still helps whenever the write has applied, and the hedged PUT covers the rest.

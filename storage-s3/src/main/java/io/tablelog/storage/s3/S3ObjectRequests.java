@@ -30,12 +30,7 @@ final class S3ObjectRequests {
   }
 
   Optional<StoredObject> getObject(String key) {
-    return readObject(
-        key,
-        null,
-        body ->
-            new StoredObject(
-                body.readAllBytes(), body.response().lastModified(), body.response().eTag()));
+    return readObject(key, null, S3ObjectRequests::readStoredObject);
   }
 
   Optional<byte[]> getRange(String key, long offset, int length) {
@@ -181,5 +176,17 @@ final class S3ObjectRequests {
             throw response;
           }
         });
+  }
+
+  private static StoredObject readStoredObject(ResponseInputStream<GetObjectResponse> body)
+      throws IOException {
+    byte[] bytes = body.readAllBytes();
+    GetObjectResponse response = body.response();
+    if (response.lastModified() == null || response.eTag() == null) {
+      throw new StorageException(
+          "The response to a GET has no Last-Modified or ETag header; check that the endpoint is an S3 service",
+          false);
+    }
+    return new StoredObject(bytes, response.lastModified(), response.eTag());
   }
 }

@@ -87,6 +87,22 @@ class S3FailureTest {
   }
 
   @Test
+  void rejectsPageOfAnotherServiceAsObject() throws IOException {
+    assertFailure(
+        openStore(startServer(exchange -> sendBody(exchange, 200, "<html/>"))).getObject("key"),
+        false);
+  }
+
+  @Test
+  void neverReportsEmptyBodyAsEmptyListing() throws IOException {
+    String listing =
+        "<ListBucketResult><IsTruncated>false</IsTruncated><CommonPrefixes><Prefix>a/</Prefix></CommonPrefixes></ListBucketResult>";
+    URI endpoint =
+        startServer(exchange -> sendBody(exchange, 200, requestCount.get() == 1 ? "" : listing));
+    assertThat(openStore(endpoint).listDirectories("").join()).containsExactly("a");
+  }
+
+  @Test
   void rejectsTruncatedBody() throws IOException {
     URI endpoint =
         startServer(
@@ -207,7 +223,15 @@ class S3FailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "gs://bucket", "s3://", "s3://bucket/../x", "s3://a b/x"})
+  @ValueSource(
+      strings = {
+        "",
+        "gs://bucket",
+        "s3://",
+        "s3://bucket/../x",
+        "s3://a b/x",
+        "s3://a--use1-az4--x-s3"
+      })
   void rejectsInvalidLocation(String location) throws IOException {
     Map<String, String> environment =
         Map.of(
