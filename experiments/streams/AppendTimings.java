@@ -15,7 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** Times appends of 200 Java rows, beside two sequential PUTs. */
+/** Times appends of 200 Java rows, beside two sequential PUTs. An argument sets the length of the fastest phase. */
 public final class AppendTimings {
   private static final int WRITER_COUNT = 30;
   private static final ExecutorService THREADS = Executors.newFixedThreadPool(48);
@@ -44,7 +44,7 @@ public final class AppendTimings {
       Runnable putTwice =
           () -> List.of("a", "b").forEach(key -> store.putObject("-" + key + System.nanoTime(), new byte[8000]).join());
       printLatencies("two PUTs", IntStream.range(0, 120).parallel().mapToObj(index -> timeCall(putTwice)).toList());
-      timings.runAtRate("200/s", 200, 2000);
+      timings.runAtRate("200/s", 200, arguments.length == 0 ? 2000 : Integer.parseInt(arguments[0]));
       timings.runAtRate("then 30/s", 30, 300);
       timings.engine.close();
     }
