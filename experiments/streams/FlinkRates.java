@@ -24,6 +24,9 @@ public final class FlinkRates {
     long rowCount = Long.parseLong(arguments[3]);
     StreamExecutionEnvironment environment = StreamExecutionEnvironment.createLocalEnvironment(4);
     environment.enableCheckpointing(10_000);
+    if (Boolean.getBoolean("reusesObjects")) {
+      environment.getConfig().enableObjectReuse();
+    }
     var ids = environment.fromSequence(1, rowCount);
     long millis;
     if (sink.equals("rows")) {

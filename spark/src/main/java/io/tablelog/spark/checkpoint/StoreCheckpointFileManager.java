@@ -2,11 +2,14 @@ package io.tablelog.spark.checkpoint;
 
 import static io.tablelog.spark.checkpoint.BufferedFileStream.MAX_BUFFERED_BYTE_COUNT;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import io.tablelog.spark.checkpoint.CheckpointBucket.Support;
 import io.tablelog.storage.StorageException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -38,6 +41,12 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
 
   /** The successor of the last entry that this manager wrote to the offset log or commit log. */
   private volatile @Nullable Path nextEntry;
+
+  /**
+   * A starting query lists its offset log three times in a row. This manager's changes reset this.
+   */
+  private final Cache<Path, List<FileStatus>> recentListings =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
 
   /** Spark calls this constructor, with the directory or file that the manager is for. */
   public StoreCheckpointFileManager(Path root, Configuration configuration) {
@@ -96,6 +105,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
     checkFence(DriverFence::mayCreateEntry);
     Optional<Boolean> isStored =
         routeCall(store -> Optional.of(store.createFile(path, content)), Optional::empty);
+    recentListings.invalidate(path.getParent());
     if (isStored.isEmpty() || (overwrites && !isStored.get())) {
       writeWithSpark(path, content, overwrites);
     } else if (!isStored.get()) {
@@ -176,7 +186,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
     return routeCall(
         store -> {
           if (CheckpointPaths.isProgressLog(directory)) {
-            return store.listFiles(directory).stream()
+            return recentListings.get(directory, store::listFiles).stream()
                 .filter(file -> filter.accept(file.getPath()))
                 .toArray(FileStatus[]::new);
           }
@@ -203,6 +213,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
     } else {
       sparkManager.get().delete(path);
     }
+    recentListings.invalidate(path.getParent());
   }
 
   @Override
