@@ -31,8 +31,8 @@ def test_time_travel(warehouse, trino, spark, version, row_count):
     for source in (
         f"{TABLE} FOR VERSION AS OF {version}",
         f"{TABLE} FOR TIMESTAMP AS OF TIMESTAMP '{literal} UTC'",
-        f'"{TABLE}@v{version}"',
-        f'"{TABLE}@{time.strftime("%Y%m%d%H%M%S%f")[:-3]}"',
+        f'"{TABLE}:v{version}"',
+        f'"{TABLE}:{time.strftime("%Y%m%d%H%M%S%f")[:-3]}"',
     ):
         typed_source = source.replace(f"AS OF {version}", f"AS OF BIGINT '{version}'")
         assert trino.run_sql(f"SELECT count(*) FROM {typed_source}") == [[row_count]]
@@ -41,7 +41,7 @@ def test_time_travel(warehouse, trino, spark, version, row_count):
             assert read_column(spark, sql) == [row_count]
     assert len(loaded.scan(snapshot_id=version).to_arrow()) == row_count
     assert len(polars.scan_iceberg(loaded, snapshot_id=version).collect()) == row_count
-    assert len(warehouse.load_table(f"{TABLE}@v{version}").scan().to_arrow()) == row_count
+    assert len(warehouse.load_table(f"{TABLE}:v{version}").scan().to_arrow()) == row_count
 
 
 @pytest.mark.parametrize(

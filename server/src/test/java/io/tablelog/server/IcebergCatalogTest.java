@@ -161,12 +161,12 @@ final class IcebergCatalogTest extends ServerFixture {
         .extracting(task -> task.file().location())
         .containsExactlyInAnyOrderElementsOf(expectedLocations);
     assertThat(
-            planLocations(reader.loadTable(TableIdentifier.of("default", TABLE + "@v2")).newScan()))
+            planLocations(reader.loadTable(TableIdentifier.of("default", TABLE + ":v2")).newScan()))
         .isEqualTo(expectedLocations);
-    assertThatThrownBy(() -> reader.loadTable(TableIdentifier.of("default", TABLE + "@v9")))
+    assertThatThrownBy(() -> reader.loadTable(TableIdentifier.of("default", TABLE + ":v9")))
         .hasMessageContaining("the retained versions are 1 to 3");
-    assertThatThrownBy(() -> reader.loadTable(TableIdentifier.of("default", TABLE + "@yesterday")))
-        .hasMessageContaining("such as @v12");
+    assertThatThrownBy(() -> reader.loadTable(TableIdentifier.of("default", TABLE + ":yesterday")))
+        .hasMessageContaining("such as :v12");
   }
 
   @Test

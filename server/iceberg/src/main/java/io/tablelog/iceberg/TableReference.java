@@ -9,8 +9,8 @@ import java.time.format.ResolverStyle;
 import java.util.Optional;
 
 /**
- * A table name in a request: {@code T} for the head, {@code T@v12} for a version, or {@code
- * T@20270108073000000} for a time in UTC. Engines that fold names to lower case keep these intact.
+ * A table name in a request: {@code T} for the head, {@code T:v12} for a version, or {@code
+ * T:20270108073000000} for a time in UTC. Trino folds names to lower case, and refuses an at sign.
  *
  * @param selector reads the version that the suffix names
  */
@@ -20,7 +20,7 @@ public record TableReference(String table, Optional<ReadRequest> selector) {
 
   /** Throws {@link IllegalArgumentException} if {@code name} has a malformed suffix. */
   public static TableReference parseName(String name) {
-    int separator = name.indexOf('@');
+    int separator = name.indexOf(':');
     return separator < 0
         ? new TableReference(name, Optional.empty())
         : new TableReference(
@@ -38,7 +38,7 @@ public record TableReference(String table, Optional<ReadRequest> selector) {
               .build();
     } catch (NumberFormatException | DateTimeParseException malformed) {
       throw new IllegalArgumentException(
-          "'@%s' is neither a version such as @v12 nor a time in UTC of the form @yyyyMMddHHmmssSSS"
+          "':%s' is neither a version such as :v12 nor a time in UTC of the form :yyyyMMddHHmmssSSS"
               .formatted(suffix),
           malformed);
     }

@@ -76,13 +76,13 @@ final class SnapshotsTest extends CatalogFixture {
     removeFiles(Predicates.equal("day", 1L));
     BaseTable loaded = loadTable(server);
     String suffix =
-        DateTimeFormatter.ofPattern("@yyyyMMddHHmmssSSS").format(time.atZone(ZoneOffset.UTC));
+        DateTimeFormatter.ofPattern(":yyyyMMddHHmmssSSS").format(time.atZone(ZoneOffset.UTC));
 
     assertThatThrownBy(() -> loaded.newScan().asOfTime(time.toEpochMilli()))
         .hasMessageContaining("Cannot find snapshot with ID 3");
     assertThat(planFiles(startLoad(server, TABLE + suffix, 2).join().newScan()))
         .isEqualTo(expectedFiles);
-    assertThat(planFiles(startLoad(server, TABLE + "@v1", 2).join().newScan())).isEmpty();
+    assertThat(planFiles(startLoad(server, TABLE + ":v1", 2).join().newScan())).isEmpty();
   }
 
   @Test
@@ -93,7 +93,7 @@ final class SnapshotsTest extends CatalogFixture {
     table = client.createTable(TABLE, DEFINITION);
 
     assertThat(loadTable(server).snapshots()).extracting(Snapshot::snapshotId).containsExactly(4L);
-    assertThatThrownBy(() -> startLoad(server, TABLE + "@v2", 2).join())
+    assertThatThrownBy(() -> startLoad(server, TABLE + ":v2", 2).join())
         .hasMessageContaining("was created in version 4");
   }
 
