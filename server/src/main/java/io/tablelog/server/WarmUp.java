@@ -13,9 +13,15 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import io.tablelog.server.iceberg.IcebergEndpoint;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +97,9 @@ final class WarmUp {
           catalog
               .createTable(TABLE, TableDefinition.parseText("id bigint, tag string", "tag"))
               .getAsync();
+      CompletableFuture<?> icebergRequests =
+          appendAndPlan(table, BatchId.of("first", 0))
+              .thenCompose(plan -> loadAndPlanOverRest(server.getHttpUri()));
       AtomicLong batchNumber = new AtomicLong();
       Futures.collectResults(
               IntStream.range(0, CLIENT_COUNT)
@@ -108,9 +117,25 @@ final class WarmUp {
                                                   && scheduler.getNanoTime() - endNanos < 0)))
                   .toList())
           .join();
+      icebergRequests.join();
     } catch (TablelogException | CompletionException failure) {
       LOG.warn("The warm-up failed", failure);
     }
+  }
+
+  /** Loads the classes of Iceberg and Avro, for which all dashboards would otherwise wait. */
+  private static CompletableFuture<?> loadAndPlanOverRest(URI serverUri) {
+    String path = IcebergEndpoint.PATH + "/v1/namespaces/default/tables/" + TABLE;
+    HttpRequest load = HttpRequest.newBuilder(serverUri.resolve(path)).timeout(TIMEOUT).build();
+    HttpRequest plan =
+        HttpRequest.newBuilder(serverUri.resolve(path + "/plan"))
+            .timeout(TIMEOUT)
+            .POST(BodyPublishers.ofString("{\"snapshot-id\": 2}"))
+            .build();
+    HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+    return client
+        .sendAsync(load, BodyHandlers.discarding())
+        .thenCompose(loaded -> client.sendAsync(plan, BodyHandlers.discarding()));
   }
 
   private static CompletableFuture<ScanPlan> appendAndPlan(AsyncTable table, BatchId batch) {

@@ -115,7 +115,7 @@ final class SharedExportTest extends CatalogFixture {
     awaitPublication();
     appendFiles(0, 1, 1);
     awaitPublication();
-    assertThat(listDataManifests(loadTable(server))).hasSize(1);
+    assertThat(listDataManifests(loadTable(server))).hasSize(2);
   }
 
   @Test

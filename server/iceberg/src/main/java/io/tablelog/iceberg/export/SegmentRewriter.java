@@ -63,25 +63,28 @@ final class SegmentRewriter {
 
   List<ExportSegment> writeAll() {
     return writeRange(
-        new KeyRange(ByteString.EMPTY, ByteString.EMPTY, ExportSegment.getDefaultInstance()));
+        new KeyRange(ByteString.EMPTY, ByteString.EMPTY, ExportSegment.getDefaultInstance()),
+        targetFileCount);
   }
 
   /**
    * Replaces each of the segments at {@code changedIndexes} by any number of new ones.
    *
-   * @param joinsSegments whether to also replace adjacent small segments by one
+   * @param joinsSegments whether to also replace adjacent small segments that are unchanged by one
    */
   List<ExportSegment> rewriteSegments(
       List<ExportSegment> segments, BitSet changedIndexes, boolean joinsSegments) {
     List<List<ExportSegment>> results = new ArrayList<>();
     List<Runnable> rewrites = new ArrayList<>();
     for (int start = 0, end; start < segments.size(); start = end) {
-      end = joinsSegments ? findEndOfJoin(segments, start) : start + 1;
+      end = joinsSegments ? findEndOfJoin(segments, changedIndexes, start) : start + 1;
       int resultIndex = results.size();
       results.add(segments.subList(start, end));
-      if (changedIndexes.get(start) || end > start + 1) {
-        KeyRange range = getRange(segments, start, end);
+      KeyRange range = getRange(segments, start, end);
+      if (changedIndexes.get(start)) {
         rewrites.add(() -> results.set(resultIndex, updateRange(range)));
+      } else if (end > start + 1) {
+        rewrites.add(() -> results.set(resultIndex, writeRange(range, targetFileCount)));
       }
     }
     Futures.mapConcurrently(
@@ -90,11 +93,11 @@ final class SegmentRewriter {
     return results.stream().flatMap(List::stream).toList();
   }
 
-  private int findEndOfJoin(List<ExportSegment> segments, int start) {
+  private int findEndOfJoin(List<ExportSegment> segments, BitSet changedIndexes, int start) {
     int end = start;
     for (long fileCount = 0; end < segments.size(); end++) {
       fileCount += segments.get(end).getData().getFileCount();
-      if (fileCount > targetFileCount) {
+      if (fileCount > targetFileCount || changedIndexes.get(end)) {
         break;
       }
     }
@@ -119,12 +122,15 @@ final class SegmentRewriter {
           files.addAll(page);
           return files.size() <= previous.getData().getFileCount();
         });
-    return SegmentWriter.hasDataFiles(previous.getData(), files)
-        ? List.of(writer.writeSegment(files, previous))
-        : writeRange(range);
+    if (SegmentWriter.hasDataFiles(previous.getData(), files)) {
+      return List.of(writer.writeSegment(files, previous));
+    }
+    // Dashboards mostly read the partitions that streams append to, so those get small manifests.
+    boolean isGrowing = files.size() > previous.getData().getFileCount();
+    return writeRange(range, isGrowing ? MIN_TARGET_FILE_COUNT : targetFileCount);
   }
 
-  private List<ExportSegment> writeRange(KeyRange range) {
+  private List<ExportSegment> writeRange(KeyRange range, int fileCount) {
     List<CompletableFuture<ExportSegment>> segments = new ArrayList<>();
     List<DataFile> buffer = new ArrayList<>();
     scanRange(
@@ -132,7 +138,9 @@ final class SegmentRewriter {
         statistics,
         page -> {
           buffer.addAll(page);
-          for (int count = findSplitIndex(buffer); count > 0; count = findSplitIndex(buffer)) {
+          for (int count = findSplitIndex(buffer, fileCount);
+              count > 0;
+              count = findSplitIndex(buffer, fileCount)) {
             moveToSegment(buffer.subList(0, count), range, segments);
           }
           return true;
@@ -144,7 +152,7 @@ final class SegmentRewriter {
   }
 
   /** Returns the size of the first segment in {@code files}, or 0 if too few would remain. */
-  private int findSplitIndex(List<DataFile> files) {
+  private static int findSplitIndex(List<DataFile> files, int targetFileCount) {
     for (int index = targetFileCount; index <= files.size() - targetFileCount / 2; index++) {
       if (index == MAX_SIZE_RATIO * targetFileCount
           || !files.get(index).isInPartition(files.get(index - 1).getPartition())) {

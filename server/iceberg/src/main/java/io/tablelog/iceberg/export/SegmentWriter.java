@@ -53,7 +53,8 @@ record SegmentWriter(ManifestEncoder encoder, VectorConverter vectors, Executor 
       vectors.prefetchByteCounts(files, previous.getKey(), encoder.layout());
     }
     List<DeleteFile> deleteFiles = vectors.convertVectors(files, encoder.layout());
-    return CompletableFuture.supplyAsync(() -> encoder.writeDeleteFiles(deleteFiles), executor)
+    return CompletableFuture.supplyAsync(
+            () -> encoder.writeDeleteFiles(files, deleteFiles), executor)
         .join()
         .setDigest(digest)
         .build();

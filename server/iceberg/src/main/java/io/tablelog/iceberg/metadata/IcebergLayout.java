@@ -47,6 +47,7 @@ import org.apache.iceberg.types.Types;
 public final class IcebergLayout {
   private final TableDefinition definition;
   private final ObjectStore store;
+  private final String dataLocation;
   private final int format;
   private final Schema schema;
   private final PartitionSpec spec;
@@ -56,6 +57,7 @@ public final class IcebergLayout {
     PortableNames.checkDistinctPaths(definition.getSchema());
     this.definition = definition;
     this.store = tableStore;
+    this.dataLocation = tableStore.getLocation(Upload.DATA_PREFIX);
     this.format = format;
     this.schema = new Schema(convertFields(definition.getSchema().getFields()));
     PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
@@ -128,7 +130,9 @@ public final class IcebergLayout {
   /** Returns the absolute location of {@code file}. An imported file's path already is one. */
   String getLocation(DataFile file) {
     String path = file.getPhysicalPath();
-    return path.startsWith(Upload.DATA_PREFIX) ? store.getLocation(path) : path;
+    return path.startsWith(Upload.DATA_PREFIX)
+        ? dataLocation + path.substring(Upload.DATA_PREFIX.length())
+        : path;
   }
 
   /** Returns the absolute location of one of the table's keys. */
@@ -164,7 +168,7 @@ public final class IcebergLayout {
           .withPartition(partitions.apply(file))
           .withPath(getLocation(file))
           .withFileSizeInBytes(file.getByteCount())
-          .withMetrics(convertStatistics(file, file.getPartition()))
+          .withMetrics(convertStatistics(file))
           .build();
     };
   }
@@ -183,7 +187,7 @@ public final class IcebergLayout {
     };
   }
 
-  private Metrics convertStatistics(DataFile file, Partition partition) {
+  Metrics convertStatistics(DataFile file) {
     Map<Integer, Long> valueCounts = new HashMap<>();
     Map<Integer, Long> nullCounts = new HashMap<>();
     Map<Integer, Long> nanCounts = new HashMap<>();
@@ -216,6 +220,7 @@ public final class IcebergLayout {
       }
     }
     // Iceberg orders a null partition value first, so Trino would return it for "less than".
+    Partition partition = file.getPartition();
     List<Integer> partitionFieldIds = definition.getPartitionFieldIds();
     for (int index = 0; index < partitionFieldIds.size(); index++) {
       if (partition.getValue(index) == null) {

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.TableProperties;
@@ -27,49 +27,57 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
   private static final String SUFFIX = ".avro";
 
   /** Writes a data manifest. The result lacks its digest. */
-  public ExportManifest.Builder writeDataFiles(List<DataFile> files) {
-    InMemoryOutputFile buffer = new InMemoryOutputFile("manifest" + SUFFIX);
-    ManifestWriter<org.apache.iceberg.DataFile> writer =
-        ManifestFiles.write(
-            layout.getFormat(), layout.getSpec(), buffer, version, WRITER_PROPERTIES);
-    Function<DataFile, org.apache.iceberg.DataFile> converter = layout.createFileConverter();
-    for (DataFile file : files) {
-      long addedVersion = file.getAttributes().addedVersion().orElse(1);
-      writer.existing(converter.apply(file), addedVersion, addedVersion, addedVersion);
-    }
-    boolean hasRowIds = layout.hasRowIds() && files.stream().allMatch(DataFile::hasLineage);
-    return finishManifest(writer, buffer, hasRowIds)
-        .setFileCount(files.size())
-        .setRowCount(files.stream().mapToLong(DataFile::getPhysicalRowCount).sum())
-        .setByteCount(files.stream().mapToLong(DataFile::getByteCount).sum())
-        .addAllImportedNullFieldIds(layout.listImportedNullIds(files));
+  public ExportManifest.Builder writeDataFiles(List<DataFile> sortedFiles) {
+    ExportManifest.Builder totals =
+        ExportManifest.newBuilder()
+            .setRowCount(sortedFiles.stream().mapToLong(DataFile::getPhysicalRowCount).sum())
+            .setByteCount(sortedFiles.stream().mapToLong(DataFile::getByteCount).sum())
+            .addAllImportedNullFieldIds(layout.listImportedNullIds(sortedFiles));
+    return writeManifest(
+        new DataManifests(layout).encodeManifest(sortedFiles),
+        ManifestContent.DATA,
+        sortedFiles,
+        totals);
   }
 
-  /** Writes a delete manifest. The result lacks its digest. */
-  public ExportManifest.Builder writeDeleteFiles(List<DeleteFile> files) {
+  /** Writes the manifest of the {@code deleteFiles} of {@code sortedFiles}. It lacks its digest. */
+  public ExportManifest.Builder writeDeleteFiles(
+      List<DataFile> sortedFiles, List<DeleteFile> deleteFiles) {
     InMemoryOutputFile buffer = new InMemoryOutputFile("manifest" + SUFFIX);
-    ManifestWriter<DeleteFile> writer =
+    try (ManifestWriter<DeleteFile> writer =
         ManifestFiles.writeDeleteManifest(
-            layout.getFormat(), layout.getSpec(), buffer, version, WRITER_PROPERTIES);
-    files.forEach(file -> writer.existing(file, version, version, version));
-    return finishManifest(writer, buffer, false)
-        .setFileCount(files.size())
-        .setRowCount(files.stream().mapToLong(DeleteFile::recordCount).sum())
-        .setByteCount(files.stream().mapToLong(DeleteFile::fileSizeInBytes).sum());
-  }
-
-  private ExportManifest.Builder finishManifest(
-      ManifestWriter<?> writer, InMemoryOutputFile buffer, boolean hasRowIds) {
-    try {
-      writer.close();
-      String key = output.startWrite(SUFFIX, buffer.toByteArray());
-      return ExportManifest.newBuilder()
-          .setKey(key)
-          .setListEntry(
-              ManifestLists.encodeEntry(
-                  writer.toManifestFile(), layout.getLocation(key), version, hasRowIds));
+            layout.getFormat(), layout.getSpec(), buffer, version, WRITER_PROPERTIES)) {
+      deleteFiles.forEach(file -> writer.existing(file, version, version, version));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    ExportManifest.Builder totals =
+        ExportManifest.newBuilder()
+            .setRowCount(deleteFiles.stream().mapToLong(DeleteFile::recordCount).sum())
+            .setByteCount(deleteFiles.stream().mapToLong(DeleteFile::fileSizeInBytes).sum());
+    return writeManifest(buffer.toByteArray(), ManifestContent.DELETES, sortedFiles, totals);
+  }
+
+  private ExportManifest.Builder writeManifest(
+      byte[] bytes, ManifestContent content, List<DataFile> files, ExportManifest.Builder totals) {
+    String key = output.startWrite(SUFFIX, bytes);
+    boolean hasData = content == ManifestContent.DATA;
+    ManifestLists.ListEntry entry =
+        new ManifestLists.ListEntry(
+            layout.getLocation(key),
+            bytes.length,
+            content,
+            version,
+            hasData
+                ? files.stream().mapToLong(DataManifests::getSequenceNumber).min().orElseThrow()
+                : version,
+            files.size(),
+            totals.getRowCount(),
+            PartitionSummaries.summarizeFiles(files, layout),
+            hasData && layout.hasRowIds() && files.stream().allMatch(DataFile::hasLineage));
+    return totals
+        .setKey(key)
+        .setFileCount(files.size())
+        .setListEntry(ManifestLists.encodeEntry(entry));
   }
 }

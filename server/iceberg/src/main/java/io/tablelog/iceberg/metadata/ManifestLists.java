@@ -14,6 +14,7 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types;
@@ -39,35 +40,50 @@ final class ManifestLists {
   private static final Schema SUMMARY_SCHEMA =
       SCHEMA.getField("partitions").schema().getTypes().get(1).getElementType();
 
-  private ManifestLists() {}
-
   /**
-   * Returns the entry of a manifest that was written for {@code version}.
+   * Describes a manifest that was written for {@code version}, and whose files all have the status
+   * EXISTING.
    *
    * @param hasRowIds whether all of its files state their first row ids, so that none inherits one
    */
-  static ByteString encodeEntry(
-      ManifestFile manifest, String location, long version, boolean hasRowIds) throws IOException {
-    GenericRecord entry = new GenericData.Record(SCHEMA);
-    entry.put("manifest_path", location);
-    entry.put("manifest_length", manifest.length());
-    entry.put("partition_spec_id", manifest.partitionSpecId());
-    entry.put("content", manifest.content().id());
-    entry.put("sequence_number", version);
-    entry.put("min_sequence_number", manifest.minSequenceNumber());
-    entry.put("added_snapshot_id", version);
-    entry.put("added_files_count", manifest.addedFilesCount());
-    entry.put("existing_files_count", manifest.existingFilesCount());
-    entry.put("deleted_files_count", manifest.deletedFilesCount());
-    entry.put("added_rows_count", manifest.addedRowsCount());
-    entry.put("existing_rows_count", manifest.existingRowsCount());
-    entry.put("deleted_rows_count", manifest.deletedRowsCount());
-    entry.put(
-        "partitions", manifest.partitions().stream().map(ManifestLists::convertSummary).toList());
-    entry.put("first_row_id", hasRowIds ? 0L : null);
+  record ListEntry(
+      String location,
+      long byteCount,
+      ManifestContent content,
+      long version,
+      long minSequenceNumber,
+      int fileCount,
+      long rowCount,
+      List<ManifestFile.PartitionFieldSummary> partitions,
+      boolean hasRowIds) {}
+
+  private ManifestLists() {}
+
+  static ByteString encodeEntry(ListEntry entry) {
+    GenericRecord record = new GenericData.Record(SCHEMA);
+    record.put("manifest_path", entry.location());
+    record.put("manifest_length", entry.byteCount());
+    record.put("partition_spec_id", 0);
+    record.put("content", entry.content().id());
+    record.put("sequence_number", entry.version());
+    record.put("min_sequence_number", entry.minSequenceNumber());
+    record.put("added_snapshot_id", entry.version());
+    record.put("added_files_count", 0);
+    record.put("existing_files_count", entry.fileCount());
+    record.put("deleted_files_count", 0);
+    record.put("added_rows_count", 0L);
+    record.put("existing_rows_count", entry.rowCount());
+    record.put("deleted_rows_count", 0L);
+    record.put(
+        "partitions", entry.partitions().stream().map(ManifestLists::convertSummary).toList());
+    record.put("first_row_id", entry.hasRowIds() ? 0L : null);
     ByteString.Output output = ByteString.newOutput();
-    new GenericDatumWriter<>(SCHEMA)
-        .write(entry, EncoderFactory.get().directBinaryEncoder(output, null));
+    try {
+      new GenericDatumWriter<>(SCHEMA)
+          .write(record, EncoderFactory.get().directBinaryEncoder(output, null));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     return output.toByteString();
   }
 

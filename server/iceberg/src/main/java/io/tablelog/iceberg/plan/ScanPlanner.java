@@ -28,6 +28,8 @@ public final class ScanPlanner {
   /** A larger response waits for the memory and the processors that scans share. */
   private static final int MAX_SMALL_RESPONSE_BYTE_COUNT = 512 << 10;
 
+  private static final int HEAD_STALENESS_MS = 1_000;
+
   /** A valid request, as a read of the index and the encoder of its result. */
   private record BoundScan(TableEngine engine, ReadRequest request, PlanEncoder encoder) {}
 
@@ -59,12 +61,20 @@ public final class ScanPlanner {
 
   private CompletableFuture<byte[]> planPage(
       TableEngine engine, ScanRequest scan, boolean isFirstPage, RequestContext context) {
+    // A plan depends on the current head only if its names refer to the current schema.
+    ReadRequest.Builder headRequest = ReadRequest.newBuilder();
+    if (scan.usesSnapshotSchema()) {
+      headRequest.setMaxStalenessMs(HEAD_STALENESS_MS);
+    }
     return engine
         .readSnapshot(ReadRequest.newBuilder().setVersion(scan.getSnapshotId()).build(), context)
-        .thenCombineAsync(
-            engine.readSnapshot(ReadRequest.getDefaultInstance(), context),
-            (version, head) -> bindScan(engine, scan, isFirstPage, version, head),
-            smallPlanExecutor)
+        .thenCompose(
+            version ->
+                engine
+                    .readSnapshot(headRequest.build(), context)
+                    .thenApplyAsync(
+                        head -> bindScan(engine, scan, isFirstPage, version, head),
+                        smallPlanExecutor))
         .thenCompose(bound -> readPage(bound, context));
   }
 
