@@ -49,13 +49,14 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
             .min(LeaseIds.OPENING_ORDER)
             .map(Lease::getPinnedExportsList)
             .orElse(currentExports);
+    ExportReference current = Exports.getExport(currentExports, icebergFormat);
     return listObjects(ExportKeys.getFormatPrefix(icebergFormat))
         .thenCompose(
             objects ->
                 CompletableFuture.allOf(
                     deleteUnusedObjects(objects, Exports.getExport(oldestExports, icebergFormat)),
-                    withdrawIfAbandoned(
-                        objects, Exports.getExport(currentExports, icebergFormat))));
+                    withdrawIfAbandoned(objects, current),
+                    withdrawIfDamaged(objects, current)));
   }
 
   /** Deletes nothing if the root of {@code oldest} is unreadable. */
@@ -72,12 +73,17 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
                     : deleteObjects(objects, oldest.getGeneration(), listKeys(oldest, root.get())));
   }
 
-  private Set<String> listKeys(ExportReference export, ExportRoot root) {
+  private static Set<String> listCurrentKeys(ExportReference export, ExportRoot root) {
     Set<String> keys = new HashSet<>();
     keys.add(export.getRoot().getKey());
     keys.add(root.getSnapshots(root.getSnapshotsCount() - 1).getManifestListKey());
     ExportKeys.listManifests(root.getSegmentsList())
         .forEach(manifest -> keys.add(manifest.getKey()));
+    return keys;
+  }
+
+  private Set<String> listKeys(ExportReference export, ExportRoot root) {
+    Set<String> keys = listCurrentKeys(export, root);
     root.getHistoryKeysMap().entrySet().stream()
         .filter(lastUse -> lastUse.getValue() >= snapshot.retention().getVersion())
         .forEach(lastUse -> keys.add(lastUse.getKey()));
@@ -109,10 +115,26 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
             : objects.stream()
                 .filter(object -> getGeneration(object) == current.getGeneration() + 1)
                 .anyMatch(object -> object.lastModified().isBefore(cutoff));
-    return isAbandoned
-        ? context.commitRecord(
-            LogRecord.newBuilder().setPublishExport(Exports.createWithdrawal(current)))
-        : completedFuture(null);
+    return isAbandoned ? withdrawExport(current) : completedFuture(false);
+  }
+
+  /** Servers never read their manifests, so they would keep listing one that the store has lost. */
+  private CompletableFuture<?> withdrawIfDamaged(
+      List<ObjectInfo> objects, ExportReference current) {
+    if (!current.hasRoot()) {
+      return completedFuture(false);
+    }
+    Set<String> storedKeys = objects.stream().map(ObjectInfo::key).collect(Collectors.toSet());
+    return Exports.findRoot(current, context.engine().getParts())
+        .thenApply(
+            root ->
+                root.isPresent() && storedKeys.containsAll(listCurrentKeys(current, root.get())))
+        .thenCompose(isIntact -> isIntact ? completedFuture(false) : withdrawExport(current));
+  }
+
+  private CompletableFuture<Boolean> withdrawExport(ExportReference current) {
+    return context.commitRecord(
+        LogRecord.newBuilder().setPublishExport(Exports.createWithdrawal(current)));
   }
 
   /** A delete file is garbage once its Puffin object is gone, because no path is added again. */

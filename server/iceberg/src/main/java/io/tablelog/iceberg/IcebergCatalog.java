@@ -83,7 +83,7 @@ public final class IcebergCatalog implements AutoCloseable {
   public CompletableFuture<LoadResponse> exportTable(String name, int icebergFormat) {
     return CompletableFuture.supplyAsync(
         () -> StandaloneExport.exportHead(new ExportedTable(resources, name, icebergFormat)),
-        resources.threads().requests());
+        resources.threads().versions());
   }
 
   public ScanPlanner createPlanner(int icebergFormat) {

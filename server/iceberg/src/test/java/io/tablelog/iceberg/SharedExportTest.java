@@ -211,6 +211,16 @@ final class SharedExportTest extends CatalogFixture {
   }
 
   @Test
+  void cleanupWithdrawsAnExportThatLostAManifest() {
+    appendFiles(0, 2, 1);
+    String location = listDataManifests(loadTable(server)).get(0).path();
+    store.deleteObjects(List.of(location.substring(store.getLocation("").length()))).join();
+    table.runCleanup(CLEANUP);
+
+    assertThat(planFiles(loadTable(server).newScan())).isEqualTo(listExpectedFiles());
+  }
+
+  @Test
   void returnsNoSnapshotThatBuildsOnAFailedWrite() {
     appendFiles(0, 2, 1);
     loadTable(server);

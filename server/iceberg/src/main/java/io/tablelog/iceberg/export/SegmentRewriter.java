@@ -130,7 +130,7 @@ final class SegmentRewriter {
     return writeRange(range, isGrowing ? MIN_TARGET_FILE_COUNT : targetFileCount);
   }
 
-  private List<ExportSegment> writeRange(KeyRange range, int fileCount) {
+  private List<ExportSegment> writeRange(KeyRange range, int minFileCount) {
     List<CompletableFuture<ExportSegment>> segments = new ArrayList<>();
     List<DataFile> buffer = new ArrayList<>();
     scanRange(
@@ -138,9 +138,9 @@ final class SegmentRewriter {
         statistics,
         page -> {
           buffer.addAll(page);
-          for (int count = findSplitIndex(buffer, fileCount);
+          for (int count = findSplitIndex(buffer, minFileCount);
               count > 0;
-              count = findSplitIndex(buffer, fileCount)) {
+              count = findSplitIndex(buffer, minFileCount)) {
             moveToSegment(buffer.subList(0, count), range, segments);
           }
           return true;
@@ -152,8 +152,8 @@ final class SegmentRewriter {
   }
 
   /** Returns the size of the first segment in {@code files}, or 0 if too few would remain. */
-  private static int findSplitIndex(List<DataFile> files, int targetFileCount) {
-    for (int index = targetFileCount; index <= files.size() - targetFileCount / 2; index++) {
+  private int findSplitIndex(List<DataFile> files, int minFileCount) {
+    for (int index = minFileCount; index <= files.size() - minFileCount / 2; index++) {
       if (index == MAX_SIZE_RATIO * targetFileCount
           || !files.get(index).isInPartition(files.get(index - 1).getPartition())) {
         return index;

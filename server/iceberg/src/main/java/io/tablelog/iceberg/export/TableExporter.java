@@ -48,7 +48,7 @@ public final class TableExporter {
     this.publisher = new ExportPublisher(table, registry);
     this.responsesByVersion =
         Caffeine.newBuilder()
-            .executor(table.resources().threads().requests())
+            .executor(table.resources().threads().versions())
             .maximumSize(MAX_CACHED_VERSION_COUNT)
             .buildAsync();
   }
