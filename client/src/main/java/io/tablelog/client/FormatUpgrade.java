@@ -68,7 +68,7 @@ final class FormatUpgrade {
   }
 
   private CompletableFuture<Boolean> numberPage(Snapshot head, PlanPage page) {
-    List<DataFile> files = page.files().stream().filter(file -> !file.hasLineage()).toList();
+    List<DataFile> files = page.getFiles().stream().filter(file -> !file.hasLineage()).toList();
     CompletableFuture<Void> numbered =
         files.isEmpty()
             ? completedFuture(null)

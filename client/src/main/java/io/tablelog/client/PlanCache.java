@@ -13,6 +13,7 @@ import io.tablelog.core.message.PlanBase;
 import io.tablelog.core.message.PlanDelta;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.LazyValues;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -67,16 +68,16 @@ final class PlanCache {
   CompletableFuture<PlanPage> readPage(
       ReadRequest request, Function<ReadRequest, CompletableFuture<ReadResponse>> sendRead) {
     if (!request.hasPredicate() || !request.getResumeToken().isEmpty()) {
-      return sendRead.apply(request).thenApply(response -> decodePage(request, response, null));
+      return sendRead.apply(request).thenApply(response -> createPage(request, response, null));
     }
     CachedPlan cached = plans.getIfPresent(Key.fromRequest(request));
     return sendRead
         .apply(cached == null ? request : request.toBuilder().setBase(cached.base()).build())
         .thenApply(
             response -> {
-              PlanPage page = decodePage(request, response, cached);
+              PlanPage page = createPage(request, response, cached);
               if (page.isLast()) {
-                putPlan(page, page.files());
+                putPlan(page, page.getFiles());
               }
               return page;
             });
@@ -98,19 +99,24 @@ final class PlanCache {
     }
   }
 
-  private static PlanPage decodePage(
+  private static PlanPage createPage(
       ReadRequest request, ReadResponse response, @Nullable CachedPlan cached) {
+    return new PlanPage(
+        request,
+        response.toBuilder().clearFiles().clearDelta().build(),
+        LazyValues.memoizeResult(() -> decodeFiles(response, cached)));
+  }
+
+  private static ScanResult decodeFiles(ReadResponse response, @Nullable CachedPlan cached) {
     PlanDelta delta = response.getDelta();
-    ScanResult files =
-        response.hasDelta()
-            ? requireNonNull(cached, "The response has a delta, but the request has no base")
-                .files()
-                .applyDelta(
-                    new FileDelta(
-                        FileList.fromBytes(delta.getAddedFiles()),
-                        FileList.fromBytes(delta.getRemovedFiles())))
-            : ScanResult.fromPage(FileList.fromBytes(response.getFiles()));
-    return new PlanPage(request, response.toBuilder().clearFiles().clearDelta().build(), files);
+    return response.hasDelta()
+        ? requireNonNull(cached, "The response has a delta, but the request has no base")
+            .files()
+            .applyDelta(
+                new FileDelta(
+                    FileList.fromBytes(delta.getAddedFiles()),
+                    FileList.fromBytes(delta.getRemovedFiles())))
+        : ScanResult.fromPage(FileList.fromBytes(response.getFiles()));
   }
 
   private static int estimateByteCount(Key key, CachedPlan plan) {

@@ -3,13 +3,19 @@ package io.tablelog.client;
 import io.tablelog.core.index.ScanResult;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import java.util.function.Supplier;
 
 /**
  * The answer to {@code request}.
  *
  * @param response has no files, so that a snapshot can keep it
+ * @param decoder runs once, on first use, so that it can overlap the request for the next page
  */
-record PlanPage(ReadRequest request, ReadResponse response, ScanResult files) {
+record PlanPage(ReadRequest request, ReadResponse response, Supplier<ScanResult> decoder) {
+  ScanResult getFiles() {
+    return decoder.get();
+  }
+
   boolean isLast() {
     return response.getResumeToken().isEmpty();
   }

@@ -134,7 +134,7 @@ public final class Snapshot {
             session.readPage(
                 TableSession.selectFiles(getVersion(), bound, statistics), RequestContext.NONE),
         page -> page.isLast() ? null : session.readPage(page.selectNextPage(), RequestContext.NONE),
-        PlanPage::files);
+        PlanPage::getFiles);
   }
 
   TableFormat getFormat() {

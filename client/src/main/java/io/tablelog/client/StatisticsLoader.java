@@ -74,7 +74,7 @@ record StatisticsLoader(TableSession session, StatisticsSelection statistics, lo
                     .thenApply(
                         page -> {
                           checkState(
-                              loaded.addAll(page.files()),
+                              loaded.addAll(page.getFiles()),
                               "Table %s answered a statistics lookup with no file",
                               session.getName());
                           return loaded.size() < files.size();

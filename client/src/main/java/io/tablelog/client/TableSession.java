@@ -370,20 +370,23 @@ final class TableSession {
 
   private CompletableFuture<List<DataFile>> collectPages(PlanPage first, RequestContext context) {
     if (first.isLast()) {
-      return completedFuture(first.files());
+      return completedFuture(first.getFiles());
     }
     List<PlanPage> pages = new ArrayList<>(List.of(first));
     return Futures.repeatStep(
-            () ->
-                readPage(pages.get(pages.size() - 1).selectNextPage(), context)
-                    .thenApply(
-                        page -> {
-                          pages.add(page);
-                          return !page.isLast();
-                        }))
+            () -> {
+              PlanPage previous = pages.get(pages.size() - 1);
+              CompletableFuture<PlanPage> next = readPage(previous.selectNextPage(), context);
+              var unused = previous.getFiles();
+              return next.thenApply(
+                  page -> {
+                    pages.add(page);
+                    return !page.isLast();
+                  });
+            })
         .thenApply(
             unused -> {
-              ScanResult files = ScanResult.concatPages(Lists.transform(pages, PlanPage::files));
+              ScanResult files = ScanResult.concatPages(Lists.transform(pages, PlanPage::getFiles));
               plans.putPlan(first, files);
               return files;
             });

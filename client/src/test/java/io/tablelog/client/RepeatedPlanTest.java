@@ -88,6 +88,6 @@ class RepeatedPlanTest extends DirectModeFixture {
     return cache
         .readPage(request, read -> pool.readSnapshot(read).thenApply(page -> lastResponse = page))
         .join()
-        .files();
+        .getFiles();
   }
 }

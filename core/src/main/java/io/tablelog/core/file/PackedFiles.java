@@ -3,7 +3,7 @@ package io.tablelog.core.file;
 import static io.tablelog.core.file.DataFile.OMISSION_BYTE_COUNT;
 import static io.tablelog.core.file.DataFile.OMISSION_MARKER;
 
-import java.util.Arrays;
+import com.google.common.collect.Iterables;
 
 /**
  * Sorted files that stay in memory for long. They take about a quarter less than a {@link
@@ -18,12 +18,13 @@ public final class PackedFiles implements FileSequence {
 
   public PackedFiles(FileList files) {
     encodedByteCount = files.getEncodedByteCount();
-    DataFile[] array = files.toArray(DataFile[]::new);
-    boolean hasHashes = Arrays.stream(array).allMatch(PackedFiles::endsWithHash);
-    ByteWriter hashWriter = new ByteWriter(hasHashes ? Long.BYTES * array.length : 0);
-    FrontCodedStrings.Builder builder = new FrontCodedStrings.Builder(encodedByteCount);
-    for (DataFile file : array) {
-      builder.addString(file.bytes, file.offset, file.end - (hasHashes ? OMISSION_BYTE_COUNT : 0));
+    boolean hasHashes = Iterables.all(files, PackedFiles::endsWithHash);
+    int suffixByteCount = hasHashes ? OMISSION_BYTE_COUNT : 0;
+    ByteWriter hashWriter = new ByteWriter(hasHashes ? Long.BYTES * files.size() : 0);
+    FrontCodedStrings.Builder builder =
+        new FrontCodedStrings.Builder(encodedByteCount - suffixByteCount * files.size());
+    for (DataFile file : files) {
+      builder.addString(file.bytes, file.offset, file.end - suffixByteCount);
       if (hasHashes) {
         hashWriter.writeBytes(file.bytes, file.end - Long.BYTES, file.end);
       }

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions after the last consecutive log objects, for pages and time travel. Thread-safe. */
 public final class RecentVersions {
-  private static final int MAXIMUM_COUNT = 2048;
+  /** Each version retains its sorted log tail. Older ones are replayed from a checkpoint. */
+  private static final int MAXIMUM_COUNT = 512;
+
   private static final long MAXIMUM_LOG_BYTE_COUNT = 32 << 20;
 
   /**

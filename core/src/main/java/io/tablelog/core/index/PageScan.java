@@ -163,10 +163,11 @@ final class PageScan {
         addedFileCount > MAX_INLINE_MERGE_FILE_COUNT,
         () -> {
           boolean hasCapacity = RemovalFilter.mergeLiveFiles(inputs, this::addFiles);
-          // Slices would keep the blocks of evicted parts reachable until the page is complete.
-          windowFiles.add(FileList.concatLists(slices));
+          boolean continues = hasCapacity && !pendingParts.isEmpty();
+          // Slices would keep the blocks of evicted parts reachable during the later windows.
+          windowFiles.addAll(continues ? List.of(FileList.concatLists(slices)) : slices);
           slices.clear();
-          return hasCapacity && !pendingParts.isEmpty();
+          return continues;
         });
   }
 
@@ -182,9 +183,7 @@ final class PageScan {
   }
 
   private FilePage buildPage() {
-    return new FilePage(
-        windowFiles.size() == 1 ? windowFiles.get(0) : FileList.concatLists(windowFiles),
-        resumeToken);
+    return new FilePage(FileList.concatLists(windowFiles), resumeToken);
   }
 
   private static List<KeyRange> clipRanges(List<KeyRange> ranges, KeyRange window) {

@@ -32,11 +32,9 @@ public final class ScanResult extends AbstractList<DataFile> implements RandomAc
     }
   }
 
-  /** Returns the files of {@code page}. */
+  /** Wraps {@code page}, which the first change splits into blocks. */
   public static ScanResult fromPage(FileList page) {
-    List<FileList> blocks = new ArrayList<>(1);
-    addBlocks(page, blocks);
-    return new ScanResult(blocks);
+    return new ScanResult(page.isEmpty() ? List.of() : List.of(page));
   }
 
   /** Returns the files of consecutive {@code pages}, without copying them. */
