@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Runs `tablelog bench` on Linux with each server on its own cores, and prints a short summary.
 
-The heaps are touched in advance, so that the run does not measure page faults. Arguments that this
+The servers' heaps are touched in advance, as on a machine of their own. Arguments that this
 script does not know are passed to `bench`. `cores` is the servers' use, then the generator's.
 """
 
 import argparse
 import csv
+import datetime
 import json
 import os
 import re
@@ -18,7 +19,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-START_PATTERN = re.compile(r"the clock starts in ([0-9.]+) s")
+START_PATTERN = re.compile(r"the load runs for .* from (\S+\.\d{3})")
 
 
 def parse_cores(text):
@@ -36,8 +37,7 @@ def parse_arguments():
     parser.add_argument("--pin-after", type=float, default=0, help="seconds of shared cores")
     parser.add_argument("--window", type=float, nargs=2, required=True, help="seconds of the run")
     parser.add_argument("--rate-factor", type=float, default=1, help="multiplies the plan rates")
-    parser.add_argument("--generator-heap", default="8g")
-    parser.add_argument("--generator-option", action="append", default=[], help="for its JVM")
+    parser.add_argument("--worker-count", type=int, default=4, help="client processes")
     parser.add_argument("--server-heap", default="4g")
     parser.add_argument("--timeout", type=float, default=60, help="seconds after the load ends")
     return parser.parse_known_args()
@@ -46,6 +46,11 @@ def parse_arguments():
 def list_children(process_id):
     tasks = Path(f"/proc/{process_id}/task").glob("*/children")
     return [int(child) for task in tasks for child in read_if_present(task).split()]
+
+
+def find_children(process_id, argument):
+    children = list_children(process_id)
+    return [child for child in children if argument in read_if_present(f"/proc/{child}/cmdline").split("\0")]
 
 
 def read_if_present(path):
@@ -85,11 +90,13 @@ def start_bench(arguments, bench_arguments, workload):
         *(f"--report={directory}/report.json", f"--time-series={directory}/series.csv"),
         f"--directory={directory}/cluster",
         *(f"--server-jvm-option={option}" for option in server_options),
+        f"--workers={arguments.worker_count}",
         *bench_arguments,
     ]
-    heap = arguments.generator_heap
-    options = [f"-Xms{heap}", f"-Xmx{heap}", "-XX:+AlwaysPreTouch", *arguments.generator_option]
-    environment = dict(os.environ, TABLELOG_JAVA_OPTS=" ".join(options))
+    core_count = max(4, len(parse_cores(arguments.other_cores)) // arguments.worker_count)
+    options = f"-XX:ActiveProcessorCount={core_count} -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=3"
+    options += " -XX:MaxInlineLevel=5 -XX:FreqInlineSize=70 -XX:InlineSmallCode=500"
+    environment = dict(os.environ, JAVA_TOOL_OPTIONS=options, AWS_EC2_METADATA_DISABLED="true")
     with open(directory / "bench.log", "w") as log:
         return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
@@ -115,17 +122,20 @@ def format_latency(summary):
 
 
 def summarize_run(directory, window):
-    """Returns p50/p99 by client group, and the plans that finished each second in `window`."""
+    """Returns p50/p99 of appends and plans, and the plans that finished each second in `window`."""
     with open(directory / "series.csv", newline="") as series_file:
         finished_count = sum(
             int(row.get("finished_count", 0))
             for row in csv.DictReader(series_file)
             if row["kind"] == "partition_plan" and window[0] <= float(row["time_s"]) < window[1]
         )
+    rate = f"plans/s={finished_count / (window[1] - window[0]):.0f}"
+    if not (directory / "report.json").exists():
+        return [rate, "unchecked"]
     report = json.loads((directory / "report.json").read_text())
     return [
-        *(f"{group['kind']}={format_latency(group['latency'])}" for group in report["groups"]),
-        f"plans/s={finished_count / (window[1] - window[0]):.0f}",
+        *(f"{field}={format_latency(report[field])}" for field in ("append", "plan")),
+        rate,
         f"get={format_latency(report['storage_get'])}",
         f"violations={report['violation_count']}",
     ]
@@ -143,28 +153,27 @@ def run_measurement(arguments, bench_arguments):
             if bench.poll() is not None:
                 raise SystemExit(f"bench ended before the load started: {log_text[-300:]}")
             time.sleep(0.1)
-        delay_s = float(start[1])
+        delay_s = datetime.datetime.fromisoformat(start[1] + "+00:00").timestamp() - time.time()
         start_time = time.monotonic() + delay_s
-        server_ids = [
-            child
-            for child in list_children(bench.pid)
-            if "server" in read_if_present(f"/proc/{child}/cmdline").split("\0")
-        ]
+        server_ids = find_children(bench.pid, "server")
+        worker_ids = find_children(bench.pid, "bench-worker")
         # During the warm-up, the JIT compiler may also use the generator's cores.
         other_cores = parse_cores(arguments.other_cores)
         pin_servers(server_ids, [cores + other_cores for cores in arguments.server_cores])
         pin_arguments = (server_ids, arguments.server_cores)
         pin_delay_s = delay_s + arguments.pin_after if arguments.pin_after else 0
         threading.Timer(pin_delay_s, pin_servers, pin_arguments).start()
-        get_rate, generator, *servers = measure_rates(
-            directory / "cluster", [bench.pid, *server_ids], start_time, arguments.window
+        get_rate, *core_counts = measure_rates(
+            directory / "cluster", server_ids + worker_ids, start_time, arguments.window
         )
-        fields = [f"cores={sum(servers):.2f}+{generator:.2f}", f"gets/s={get_rate:.0f}"]
+        servers, workers = core_counts[: len(server_ids)], core_counts[len(server_ids) :]
+        fields = [f"cores={sum(servers):.2f}+{sum(workers):.2f}", f"gets/s={get_rate:.0f}"]
         try:
             bench.wait(start_time + workload["duration_s"] + arguments.timeout - time.monotonic())
+        except subprocess.TimeoutExpired:
+            fields.append("timeout")
+        if (directory / "series.csv").exists():
             fields += summarize_run(directory, arguments.window)
-        except (subprocess.TimeoutExpired, FileNotFoundError):
-            fields.append("no report")
         print(directory.name, *fields)
     finally:
         if bench.poll() is None:
