@@ -1,5 +1,7 @@
 package io.tablelog.parquet.copy;
 
+import io.tablelog.parquet.batch.ColumnLoop;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
@@ -38,12 +40,14 @@ final class ExternalSorter implements AutoCloseable {
   private final FileSchema schema;
   private final RowOrder order;
   private final WriterOptions options;
+  private final ColumnLoop columnLoop;
   private final ScratchDirectory scratch;
   private List<DataFile> runs = new ArrayList<>();
   private RowBatch buffer;
 
   ExternalSorter(
-      TableReader reader, List<Field> columns, List<String> sortColumns, WriterOptions options) {
+      TableReader reader, List<Field> columns, List<String> sortColumns, WriterOptions options, ColumnLoop columnLoop) {
+    this.columnLoop = columnLoop;
     this.reader = reader;
     this.schema = new FileSchema(columns);
     this.order =
@@ -95,12 +99,23 @@ final class ExternalSorter implements AutoCloseable {
     int[] indexes = order.sortRows(buffer);
     RowBatch output = new RowBatch(schema.getColumns());
     for (int start = 0; start < indexes.length; start += RowBatch.TARGET_ROW_COUNT) {
-      output.appendSelection(
-          buffer, indexes, start, Math.min(indexes.length, start + RowBatch.TARGET_ROW_COUNT));
+      gatherRows(indexes, start, Math.min(indexes.length, start + RowBatch.TARGET_ROW_COUNT), output);
       sink.accept(output);
       output.clearRows();
     }
     buffer.clearRows();
+  }
+
+  /** Nearly every value misses the cache, so this takes longer than the sort itself. */
+  private void gatherRows(int[] indexes, int start, int end, RowBatch output) {
+    try {
+      columnLoop.forEachColumn(
+          schema.getColumns().size(),
+          index -> output.getColumn(index).appendSelection(buffer.getColumn(index), indexes, start, end));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    output.finishRows(end - start);
   }
 
   /** In each step, sorts the rows of all runs up to the earliest end of a current batch. */

@@ -1,5 +1,7 @@
 package io.tablelog.parquet.copy;
 
+import io.tablelog.parquet.batch.ColumnLoop;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -91,10 +93,10 @@ public final class FileCopier {
           reader.openFiles(
               inputs, writer.getColumns(), file -> requireNonNull(positionsByFile.get(file)));
       if (threadCount == 1 || options.targetByteCount() < ParallelEncoder.ROUND_BYTE_COUNT) {
-        writeInOrder(files, writer.getColumns(), sortColumns, writer::writeBatch);
+        writeInOrder(files, writer.getColumns(), sortColumns, ColumnLoop.SEQUENTIAL, writer::writeBatch);
       } else {
         try (ParallelEncoder encoder = new ParallelEncoder(writer, threadCount)) {
-          writeInOrder(files, writer.getColumns(), sortColumns, encoder::writeBatch);
+          writeInOrder(files, writer.getColumns(), sortColumns, encoder, encoder::writeBatch);
           encoder.flushRows();
         }
       }
@@ -106,12 +108,13 @@ public final class FileCopier {
       Iterator<DataFileReader> files,
       List<Field> columns,
       List<String> sortColumns,
+      ColumnLoop columnLoop,
       Consumer<RowBatch> sink) {
     if (sortColumns.isEmpty()) {
       transferBatches(files, sink);
       return;
     }
-    try (ExternalSorter sorter = new ExternalSorter(reader, columns, sortColumns, options)) {
+    try (ExternalSorter sorter = new ExternalSorter(reader, columns, sortColumns, options, columnLoop)) {
       transferBatches(files, sorter::addBatch);
       sorter.writeSortedRows(sink);
     }

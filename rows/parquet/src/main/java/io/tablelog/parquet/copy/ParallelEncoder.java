@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * Feeds a {@link TableWriter} in the background, with its columns spread over several threads,
  * while the caller decodes or sorts the next rows. Not thread-safe.
  */
-final class ParallelEncoder implements AutoCloseable {
+final class ParallelEncoder implements ColumnLoop, AutoCloseable {
   /** About a page of each column, so that every thread has a page to compress in each round. */
   private static final int ROUND_ROW_COUNT = 20_000;
 
@@ -44,7 +44,7 @@ final class ParallelEncoder implements AutoCloseable {
                 .build());
     this.filling = new RowBatch(writer.getColumns());
     this.encoding = new RowBatch(writer.getColumns());
-    writer.setColumnLoop(this::runColumnTasks);
+    writer.setColumnLoop(this);
   }
 
   /** Copies {@code batch}, so the caller may reuse it. */
@@ -77,7 +77,8 @@ final class ParallelEncoder implements AutoCloseable {
     round = CompletableFuture.runAsync(() -> writer.writeBatch(full), executor);
   }
 
-  private void runColumnTasks(int columnCount, ColumnLoop.ColumnTask task) {
+  @Override
+  public void forEachColumn(int columnCount, ColumnTask task) {
     Transfers.awaitResult(
         CompletableFuture.allOf(
             IntStream.range(0, columnCount)
@@ -86,7 +87,7 @@ final class ParallelEncoder implements AutoCloseable {
                 .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private static void runColumnTask(ColumnLoop.ColumnTask task, int columnIndex) {
+  private static void runColumnTask(ColumnTask task, int columnIndex) {
     try {
       task.processColumn(columnIndex);
     } catch (IOException e) {
