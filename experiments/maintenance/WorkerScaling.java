@@ -53,6 +53,7 @@ public final class WorkerScaling {
   private static void compactBacklog(Catalog catalog, byte[] content, int workerCount) throws Exception {
     Table table = catalog.createTable("backlog" + System.nanoTime(), Events.DEFINITION);
     int partitionCount = PARTITIONS_PER_WORKER * workerCount;
+    long loadStart = System.nanoTime();
     try (Append append = table.beginAppend()) {
       for (int partition = 0; partition < partitionCount; partition += 5) {
         int first = partition * FILES_PER_PARTITION;
@@ -78,8 +79,9 @@ public final class WorkerScaling {
     }
     Thread.sleep(500);
     long orphanCount = table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO)).orphanCount();
-    System.out.printf("%d workers: %.1f s, %.0f MB/s, %d discarded copies%n",
-        workerCount, seconds, fileCount * content.length / 1e6 / seconds, orphanCount);
+    System.out.printf("%d workers: %.1f s, %.0f MB/s, %d discarded copies; the inputs were uploaded at %.0f MB/s%n",
+        workerCount, seconds, fileCount * content.length / 1e6 / seconds, orphanCount,
+        fileCount * content.length * 1e3 / (start - loadStart));
     catalog.dropTable(table.getName());
     catalog.cleanupTable(table.getName(), CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
   }

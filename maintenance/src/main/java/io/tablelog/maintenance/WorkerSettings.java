@@ -15,7 +15,7 @@ import java.util.Optional;
  *
  * @param tableName the only table to maintain, or empty for all of the warehouse
  * @param interval between the checks of a table that is being written
- * @param threadCount the processors that copy rows
+ * @param threadCount the threads that copy rows
  * @param temporaryDirectory for new files until they are uploaded, and for large sorts
  * @param runsCleanup false if servers clean the tables
  * @param environment has the S3 settings for imported files
@@ -27,11 +27,14 @@ public record WorkerSettings(
     Path temporaryDirectory,
     boolean runsCleanup,
     Map<String, String> environment) {
+  /** A thread waits for downloads and uploads for nearly half of its time. */
+  private static final int THREADS_PER_PROCESSOR = 2;
+
   public static final WorkerSettings DEFAULT =
       new WorkerSettings(
           Optional.empty(),
           Compactor.DEFAULT_INTERVAL,
-          Runtime.getRuntime().availableProcessors(),
+          THREADS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(),
           WriterOptions.DEFAULT.temporaryDirectory(),
           true,
           System.getenv());

@@ -1,6 +1,7 @@
 package io.tablelog.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
@@ -11,7 +12,9 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +98,28 @@ class SharedTableTest extends WarehouseTest {
     deletes.forEach(CompletableFuture::join);
 
     assertThat(deletes).isNotEmpty();
+    assertExpectedRows();
+  }
+
+  @Test
+  void omitsFileWhoseReadsKeepFailingWhileTheStoreAnswers() {
+    appendFiles(0, 2, 1);
+    appendFiles(1, 2, 1);
+    String failingKey = "t/" + listFiles(0).get(0).getPath();
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getRange") && failingKey.endsWith((String) arguments[0])
+                    ? CompletableFuture.failedFuture(new StorageException("HTTP 500", true))
+                    : method.invoke(catalog.getObjectStore(), arguments));
+    try (Catalog failing = Catalog.builder().setObjectStore(store).build()) {
+      assertThatThrownBy(
+              engine.createCompactor(failing.loadTable("t"), CompactionOptions.DEFAULT)::runPass)
+          .isInstanceOf(IncompleteCompactionException.class);
+    }
+
+    assertThat(listFiles(1)).hasSize(1);
     assertExpectedRows();
   }
 

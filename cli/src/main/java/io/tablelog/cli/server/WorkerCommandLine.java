@@ -14,7 +14,7 @@ final class WorkerCommandLine {
   private static final Path NICE = Path.of("/usr/bin/nice");
   private static final int PROCESSOR_DIVISOR = 4;
   private static final int MEMORY_DIVISOR = 16;
-  private static final long MIN_HEAP_MIB = 256;
+  private static final long MIN_HEAP_MIB = 512;
   private static final long MAX_HEAP_MIB = 8 << 10;
 
   /** System properties, such as a trust store or a proxy, but none that opens a JMX port. */

@@ -45,7 +45,7 @@ public final class MaintainCommand extends CatalogCommand {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads that copy rows (default: one per core).")
+      description = "Threads that copy rows (default: two per core).")
   private int threadCount = WorkerSettings.DEFAULT.threadCount();
 
   @Option(

@@ -71,6 +71,7 @@ public final class TableProperties {
     return NAME_SPLITTER
         .splitToStream(definition.getProperties().getOrDefault(key, ""))
         .flatMap(name -> definition.getSchema().findField(name).stream())
+        .filter(field -> !field.type().isNested())
         .toList();
   }
 

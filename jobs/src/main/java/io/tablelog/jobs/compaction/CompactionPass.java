@@ -2,19 +2,16 @@ package io.tablelog.jobs.compaction;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import io.tablelog.client.CommitOutcomeUnknownException;
-import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
-import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
-import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.StorageException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -33,7 +30,10 @@ final class CompactionPass {
   private static final Duration LEASE_TIMEOUT = Duration.ofMinutes(1);
 
   /** More failures in one pass suggest a cause that no file has, such as a full disk. */
-  private static final int MAX_FAILED_FILE_COUNT = 100;
+  private static final int MAX_FAILURE_COUNT = 100;
+
+  /** After this many, a group that fails is omitted whole, so that the other groups commit. */
+  private static final int MAX_ISOLATED_FILE_COUNT = 50;
 
   private final Table table;
   private final FileStores fileStores;
@@ -57,14 +57,6 @@ final class CompactionPass {
     this.options = options;
     this.unreadableFiles = unreadableFiles;
     this.result = CompactionResult.createEmpty(readVersion);
-  }
-
-  static boolean isTransient(RuntimeException failure) {
-    return failure instanceof TableUnavailableException
-        || failure instanceof CommitOutcomeUnknownException
-        || failure instanceof LeaseClosedException
-        || failure instanceof VersionUnavailableException
-        || (failure instanceof StorageException storage && storage.isRetryable());
   }
 
   /** Rewrites those of {@code plannedGroups} that no other transaction has declared or replaced. */
@@ -148,14 +140,15 @@ final class CompactionPass {
       return copier.copyGroups(
           table, transaction, groups, options.withDefaultsOf(transaction.getDefinition()));
     } catch (RuntimeException e) {
-      if (!mayBeCausedByFile(e)
-          || Thread.currentThread().isInterrupted()
-          || failures.size() == MAX_FAILED_FILE_COUNT) {
+      if (Thread.currentThread().isInterrupted()
+          || failures.size() == MAX_FAILURE_COUNT
+          || !mayBeCausedByFile(e)) {
         throw e;
       }
-      if (groups.size() == 1 && firstFiles.size() == 1) {
+      if (groups.size() == 1
+          && (firstFiles.size() == 1 || failures.size() >= MAX_ISOLATED_FILE_COUNT)) {
         failures.add(e);
-        unreadableFiles.addFile(firstFiles.get(0), table.getClock().instant());
+        firstFiles.forEach(file -> unreadableFiles.addFile(file, table.getClock().instant()));
         return List.of();
       }
     }
@@ -203,13 +196,19 @@ final class CompactionPass {
     abandoned.forEach(copy -> deferPartition(getPartition(copy)));
   }
 
-  /** Excludes the exceptions with which a listener or an engine cancels the work. */
-  private static boolean mayBeCausedByFile(RuntimeException failure) {
-    return !isTransient(failure)
-        && (failure instanceof TablelogException
-            || failure instanceof IllegalArgumentException
-            || failure instanceof StorageException
-            || failure instanceof UncheckedIOException);
+  /** Excludes an outage, and the exceptions with which a listener or an engine cancels the work. */
+  private boolean mayBeCausedByFile(RuntimeException failure) {
+    if (failure instanceof StorageException storage) {
+      return !storage.isRetryable() || isStoreAvailable();
+    }
+    return (failure instanceof TablelogException && !Compactor.isTransient(failure))
+        || failure instanceof IllegalArgumentException
+        || failure instanceof UncheckedIOException;
+  }
+
+  private boolean isStoreAvailable() {
+    return Transfers.awaitResult(
+        table.getObjectStore().headObject("absent").handle((object, failure) -> failure == null));
   }
 
   private static Predicate matchPartitions(Transaction transaction, List<FileGroup> groups) {

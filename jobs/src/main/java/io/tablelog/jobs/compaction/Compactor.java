@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.Transaction;
+import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Schema;
@@ -198,7 +202,7 @@ public final class Compactor {
         options = options.withScope(CompactionScope.DUE);
         logFailure(e);
       } catch (RuntimeException e) {
-        if (CompactionPass.isTransient(e) || e instanceof StorageException) {
+        if (isTransient(e) || e instanceof StorageException) {
           logFailure(e);
         } else if (!Thread.currentThread().isInterrupted()) {
           throw e;
@@ -222,6 +226,13 @@ public final class Compactor {
   /** Like {@link #readBacklog}, but as of the start of the last pass or step, and without I/O. */
   public CompactionBacklog getBacklog() {
     return tracker.computeBacklog();
+  }
+
+  static boolean isTransient(RuntimeException failure) {
+    return failure instanceof TableUnavailableException
+        || failure instanceof CommitOutcomeUnknownException
+        || failure instanceof LeaseClosedException
+        || failure instanceof VersionUnavailableException;
   }
 
   /** Updates the tracker. Files that failed at or before {@code retryTime} are planned again. */

@@ -11,7 +11,7 @@ public final class IncompleteCompactionException extends TablelogException {
 
   IncompleteCompactionException(CompactionResult result, List<RuntimeException> failures) {
     super(
-        "Compaction replaced %s files with %s, but could not rewrite %s files. The first failure was: %s"
+        "Compaction replaced %s files with %s, but could not rewrite %s or more others. The first failure was: %s"
             .formatted(
                 result.removed().fileCount(),
                 result.added().fileCount(),

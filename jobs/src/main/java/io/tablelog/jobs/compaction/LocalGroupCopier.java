@@ -2,6 +2,7 @@ package io.tablelog.jobs.compaction;
 
 import com.google.common.primitives.Longs;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.copy.FileCopier;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 
 /**
  * Copies groups of files on threads of this process. Thread-safe: concurrent calls share the
- * threads, and about half of the heap.
+ * threads, and the heap.
  */
 public final class LocalGroupCopier implements Compactor.GroupCopier {
   /** A small group mostly waits for the store, so several of them share a processor. */
@@ -28,13 +29,19 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
   private static final long PERMIT_BYTE_COUNT = 1 << 20;
   private static final long BATCH_BYTE_COUNT_PER_THREAD = 300 << 20;
 
-  /** A copy needs the writer's memory limit for each of reading, sorting and writing. */
-  private static final int BUFFERS_PER_COPY = 3;
+  private static final long MIN_HEAP_BYTE_COUNT_PER_THREAD = 768 << 20;
 
-  private static final long MIN_BUFFER_BYTE_COUNT = 32 << 20;
+  /** What a reader prefetches of wide files with row groups of 128 MiB, as other writers make. */
+  private static final long READER_BYTE_COUNT = 256 << 20;
+
+  /**
+   * The sorter and the writer each have a buffer that grows by doubling, and leave a third free.
+   */
+  private static final int BUFFER_DIVISOR = 6;
+
+  private static final long MIN_BUFFER_BYTE_COUNT = 16 << 20;
   private static final long MAX_BUFFER_BYTE_COUNT = 1 << 30;
-  private static final long TOTAL_BUFFER_BYTE_COUNT =
-      Runtime.getRuntime().maxMemory() / 2 / BUFFERS_PER_COPY;
+  private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
 
   private final FileStores fileStores;
   private final ProgressListener progress;
@@ -52,7 +59,7 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
     this.threadCount =
         (int)
             Longs.constrainToRange(
-                TOTAL_BUFFER_BYTE_COUNT / MIN_BUFFER_BYTE_COUNT, 1, maxThreadCount);
+                HEAP_BYTE_COUNT / MIN_HEAP_BYTE_COUNT_PER_THREAD, 1, maxThreadCount);
     this.writerOptions = writerOptions;
     this.permits = new Semaphore(threadCount * PERMITS_PER_THREAD, true);
   }
@@ -82,10 +89,7 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
           WriterOptions groupOptions =
               writerOptions
                   .withTargetByteCount(group.computeOutputLimit(options.targetByteCount()))
-                  .withMemoryByteCount(
-                      Math.min(
-                          MAX_BUFFER_BYTE_COUNT,
-                          TOTAL_BUFFER_BYTE_COUNT / threadCount * groupThreadCount));
+                  .withMemoryByteCount(computeBufferByteCount(groupThreadCount));
           FileCopier copier =
               new FileCopier(
                   reader, store, transaction.getFileAllocator()::allocatePath, groupOptions);
@@ -96,6 +100,7 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
                       1 + byteCount / PERMIT_BYTE_COUNT);
           FileCopy copy =
               runWithPermits(
+                  group,
                   permitCount,
                   () ->
                       copier.copyLiveRows(
@@ -108,10 +113,23 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
         });
   }
 
-  private FileCopy runWithPermits(int permitCount, Supplier<FileCopy> copyGroup) {
+  private long computeBufferByteCount(int groupThreadCount) {
+    long heapByteCount = HEAP_BYTE_COUNT / threadCount * groupThreadCount;
+    return Longs.constrainToRange(
+        (heapByteCount - READER_BYTE_COUNT) / BUFFER_DIVISOR,
+        MIN_BUFFER_BYTE_COUNT,
+        MAX_BUFFER_BYTE_COUNT);
+  }
+
+  private FileCopy runWithPermits(FileGroup group, int permitCount, Supplier<FileCopy> copyGroup) {
     permits.acquireUninterruptibly(permitCount);
     try {
       return copyGroup.get();
+    } catch (OutOfMemoryError e) {
+      throw new TablelogException(
+          "A heap of %s MiB is too small to rewrite %s; raise -Xmx"
+              .formatted(HEAP_BYTE_COUNT >> 20, group.files().get(0).getPhysicalPath()),
+          e);
     } finally {
       permits.release(permitCount);
     }

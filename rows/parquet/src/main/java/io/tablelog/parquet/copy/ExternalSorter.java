@@ -1,11 +1,10 @@
 package io.tablelog.parquet.copy;
 
-import io.tablelog.parquet.batch.ColumnLoop;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
@@ -46,7 +45,11 @@ final class ExternalSorter implements AutoCloseable {
   private RowBatch buffer;
 
   ExternalSorter(
-      TableReader reader, List<Field> columns, List<String> sortColumns, WriterOptions options, ColumnLoop columnLoop) {
+      TableReader reader,
+      List<Field> columns,
+      List<String> sortColumns,
+      WriterOptions options,
+      ColumnLoop columnLoop) {
     this.columnLoop = columnLoop;
     this.reader = reader;
     this.schema = new FileSchema(columns);
@@ -99,7 +102,8 @@ final class ExternalSorter implements AutoCloseable {
     int[] indexes = order.sortRows(buffer);
     RowBatch output = new RowBatch(schema.getColumns());
     for (int start = 0; start < indexes.length; start += RowBatch.TARGET_ROW_COUNT) {
-      gatherRows(indexes, start, Math.min(indexes.length, start + RowBatch.TARGET_ROW_COUNT), output);
+      gatherRows(
+          indexes, start, Math.min(indexes.length, start + RowBatch.TARGET_ROW_COUNT), output);
       sink.accept(output);
       output.clearRows();
     }
@@ -111,7 +115,10 @@ final class ExternalSorter implements AutoCloseable {
     try {
       columnLoop.forEachColumn(
           schema.getColumns().size(),
-          index -> output.getColumn(index).appendSelection(buffer.getColumn(index), indexes, start, end));
+          index ->
+              output
+                  .getColumn(index)
+                  .appendSelection(buffer.getColumn(index), indexes, start, end));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,7 +1,5 @@
 package io.tablelog.parquet.copy;
 
-import io.tablelog.parquet.batch.ColumnLoop;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
@@ -93,7 +92,8 @@ public final class FileCopier {
           reader.openFiles(
               inputs, writer.getColumns(), file -> requireNonNull(positionsByFile.get(file)));
       if (threadCount == 1 || options.targetByteCount() < ParallelEncoder.ROUND_BYTE_COUNT) {
-        writeInOrder(files, writer.getColumns(), sortColumns, ColumnLoop.SEQUENTIAL, writer::writeBatch);
+        writeInOrder(
+            files, writer.getColumns(), sortColumns, ColumnLoop.SEQUENTIAL, writer::writeBatch);
       } else {
         try (ParallelEncoder encoder = new ParallelEncoder(writer, threadCount)) {
           writeInOrder(files, writer.getColumns(), sortColumns, encoder, encoder::writeBatch);
@@ -114,7 +114,8 @@ public final class FileCopier {
       transferBatches(files, sink);
       return;
     }
-    try (ExternalSorter sorter = new ExternalSorter(reader, columns, sortColumns, options, columnLoop)) {
+    try (ExternalSorter sorter =
+        new ExternalSorter(reader, columns, sortColumns, options, columnLoop)) {
       transferBatches(files, sorter::addBatch);
       sorter.writeSortedRows(sink);
     }

@@ -1,0 +1,40 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.core.service.Right;
+import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.protocol.ConnectionSecurity;
+import io.tablelog.server.access.AccessPolicy;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkerProcessTest {
+  @ParameterizedTest
+  @CsvSource({"WRITE, WRITE, a:7400", "READ, WRITE, ''", "WRITE, READ, ''"})
+  void usesServersOnlyWithTokenThatMayWriteEveryTable(
+      Right defaultRight, Right tableRight, String expectedServers) {
+    AccessPolicy policy =
+        AccessPolicy.of(
+            List.of(
+                new AccessPolicy.Grant(
+                    "server",
+                    LeaseHolders.hashToken("secret"),
+                    Map.of("*", defaultRight, "t", tableRight))));
+    ServerSettings settings =
+        ServerSettings.builder("/warehouse")
+            .setWorkerCommand(List.of("worker"))
+            .setPeerSecurity(
+                new ConnectionSecurity(Optional.of("secret"), Optional.empty(), Optional.empty()))
+            .build();
+
+    ProcessBuilder builder = WorkerProcess.createBuilder(settings, List.of("a:7400"), policy);
+
+    assertThat(builder.command()).containsExactly("worker");
+    assertThat(builder.environment().get("TABLELOG_SERVERS")).isEqualTo(expectedServers);
+    assertThat(builder.environment().get("TABLELOG_TOKEN")).isEqualTo("secret");
+  }
+}
