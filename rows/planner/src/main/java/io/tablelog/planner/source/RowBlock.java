@@ -135,12 +135,49 @@ public final class RowBlock implements Serializable {
   RowBlock sortRows(IntUnaryOperator sortKeys) {
     long[] order = new long[rowCount];
     Arrays.setAll(order, ordinal -> ((long) sortKeys.applyAsInt(ordinal) << 32) | ordinal);
-    Arrays.sort(order);
+    order = sortByHighHalf(order);
+    // Separate loops without dependent loads let their cache misses overlap.
     RowBlock sorted = new RowBlock(getByteCount());
-    for (long entry : order) {
-      sorted.copyRow(this, (int) entry, (int) (entry >> 32), getSourceIndex((int) entry));
+    sorted.rowCount = rowCount;
+    sorted.offsets = new int[rowCount + 1];
+    int[] targetOffsets = new int[rowCount];
+    for (int index = 0; index < rowCount; index++) {
+      int ordinal = (int) order[index];
+      targetOffsets[ordinal] = sorted.offsets[index];
+      sorted.offsets[index + 1] = sorted.offsets[index] + offsets[ordinal + 1] - offsets[ordinal];
+    }
+    for (int ordinal = 0; ordinal < rowCount; ordinal++) {
+      int length = offsets[ordinal + 1] - offsets[ordinal];
+      System.arraycopy(bytes, offsets[ordinal], sorted.bytes, targetOffsets[ordinal], length);
+      INTS.set(sorted.bytes, targetOffsets[ordinal], sortKeys.applyAsInt(ordinal));
     }
     return sorted;
+  }
+
+  /** A stable radix sort by the signed upper 32 bits. It overwrites {@code entries}. */
+  private static long[] sortByHighHalf(long[] entries) {
+    long[] source = entries;
+    long[] target = new long[entries.length];
+    for (int shift = Integer.SIZE; shift < Long.SIZE; shift += Byte.SIZE) {
+      int[] starts = new int[257];
+      for (long entry : source) {
+        starts[getDigit(entry, shift) + 1]++;
+      }
+      for (int digit = 1; digit < starts.length; digit++) {
+        starts[digit] += starts[digit - 1];
+      }
+      for (long entry : source) {
+        target[starts[getDigit(entry, shift)]++] = entry;
+      }
+      long[] previous = source;
+      source = target;
+      target = previous;
+    }
+    return source;
+  }
+
+  private static int getDigit(long entry, int shift) {
+    return (int) ((entry ^ Long.MIN_VALUE) >>> shift) & 0xFF;
   }
 
   /** Releases unused capacity, and returns the encoded records without copying them. */

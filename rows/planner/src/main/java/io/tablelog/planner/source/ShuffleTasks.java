@@ -1,6 +1,7 @@
 package io.tablelog.planner.source;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.planner.engine.Prefetcher;
 import io.tablelog.planner.engine.SerializableSupplier;
 import java.io.Serializable;
@@ -54,9 +55,13 @@ record ShuffleTasks(
         (bytes, runIndex) -> {
           RowBlock requests = new RowBlock(bytes.length);
           requests.addEncodedRows(bytes, bucket.range()::containsKey);
+          int[] chains =
+              index.findChains(
+                  ImmutableLongArray.copyOf(
+                      IntStream.range(0, requests.getRowCount()).mapToLong(requests::getKeyHash)));
           for (int request = 0; request < requests.getRowCount(); request++) {
             int number = requests.getSourceIndex(request);
-            for (int ordinal = index.findFirst(requests.getKeyHash(request));
+            for (int ordinal = chains[request];
                 ordinal != SourceIndex.END && lastRecipients[ordinal] != number;
                 ordinal = index.findNext(ordinal)) {
               lastRecipients[ordinal] = number;

@@ -48,7 +48,7 @@ public final class SourceIndex implements SourceLookup {
   }
 
   /** Returns the ordinal in {@link #getRows} of the first row with {@code keyHash}. */
-  int findFirst(long keyHash) {
+  private int findFirst(long keyHash) {
     return (int) slots[findSlot(KeyFilter.mixHash(keyHash))] - 1;
   }
 
