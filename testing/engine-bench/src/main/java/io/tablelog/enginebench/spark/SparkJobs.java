@@ -44,12 +44,14 @@ public record SparkJobs(Deployment deployment, TableFormat format, List<Job> job
     table.createTable();
     Set<Job.Kind> warmKinds = EnumSet.noneOf(Job.Kind.class);
     for (Job job : jobs) {
-      if (warmKinds.add(job.kind())) {
+      if (!warmKinds.add(job.kind())) {
+        continue;
+      }
+      if (job.kind() == Job.Kind.SPARK_STREAM) {
+        createStream(table, job).runFirstBatch();
+      } else {
         for (int batchNumber = 0; batchNumber < WARM_UP_BATCH_COUNT; batchNumber++) {
           table.runBatch(job, batchNumber);
-        }
-        if (job.kind() == Job.Kind.SPARK_STREAM) {
-          createStream(table, job).runFirstBatch();
         }
       }
     }
