@@ -132,6 +132,9 @@ public final class Main implements Invocation {
   }
 
   public static void main(String[] arguments) {
+    if (List.of(arguments).contains("append")) {
+      AppendWarmUp.startInBackground();
+    }
     // Unlike System.out, this stream reports a full disk or a closed pipe.
     Writer output =
         new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
