@@ -14,7 +14,7 @@ ones: for 5 million files and 30 commits a second, without slowing appends, and 
 | A full export replaces the lease hourly. | It frees superseded manifests, lets retention advance, and sorts the recent files again. | Reference counts across servers. |
 | Manifests inherit their snapshot id. | Any snapshot can list them unchanged. | |
 
-The price is a full export after each restart and on each server, and no time travel.
+The price is a full export after each restart and on each server, and no time travel. [The shared export](shared-export.md) later replaced this design.
 
 ## What measurement changed
 

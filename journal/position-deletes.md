@@ -16,4 +16,4 @@ that only replaces a vector leaves the data manifests alone, because delete file
 Each delete file has `referenced_data_file` and exact bounds on `file_path`. Without either, a reader matches it to every file of its partition.
 
 **What this leaves open.** A load waits for the conversion of the vectors that are new to it, and each server and each hourly lease converts
-them again. Both need an export that is durable and shared. There is no format 3 catalog yet.
+them again. Both need an export that is durable and shared. There is no format 3 catalog yet. [The shared export](shared-export.md#deletion-vectors) later added all three.

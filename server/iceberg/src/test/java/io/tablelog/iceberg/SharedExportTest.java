@@ -221,6 +221,21 @@ final class SharedExportTest extends CatalogFixture {
   }
 
   @Test
+  void publishesWithoutFurtherLoads() {
+    loadTable(server);
+    long version = appendFiles(0, 2, 1);
+    loadTable(server);
+    waitUntil(
+        () -> {
+          advanceClock(Duration.ofSeconds(10));
+          server.updateExports();
+          return getPublishedExport().getGeneration() > 1;
+        });
+
+    assertThat(getPublishedExport().getVersion()).isEqualTo(version);
+  }
+
+  @Test
   void returnsNoSnapshotThatBuildsOnAFailedWrite() {
     appendFiles(0, 2, 1);
     loadTable(server);

@@ -51,6 +51,10 @@ final class ValueDictionary {
 
   /** Returns the index of the value, or -1 if it is new and the dictionary is full. */
   private int addValue(ScalarVector page, int index) {
+    // A constant column, such as a partition column or a delete file's path, needs no hash.
+    if (values.getSize() == 1 && page.isIdentical(index, values, 0)) {
+      return 0;
+    }
     int slot = findSlot(page, index);
     if (slots[slot] != 0) {
       return slots[slot] - 1;

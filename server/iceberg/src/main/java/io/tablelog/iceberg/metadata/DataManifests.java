@@ -49,8 +49,8 @@ import org.apache.iceberg.types.Types.StructType;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * Encodes data manifests. Iceberg's own writer takes a lock for each byte, which is half of its
- * time. Not thread-safe.
+ * Encodes data manifests, in 70% of the time of Iceberg's writer, which does not buffer its output
+ * (journal/shared-export.md). Not thread-safe.
  */
 final class DataManifests {
   private static final int STATUS_EXISTING = 0;
