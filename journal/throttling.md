@@ -25,11 +25,12 @@ the first million keys. Steps now have 25,000 files and delete in turn, so each 
 | Setup | Keys a second | Append p99 before; during (ms) | Slowest append (ms) |
 |---|---|---|---|
 | One storage node, so one exact limit | 2,800 (80%); done in 357 s | 220; 199 | 340 |
-| The same, while the servers' own cleanup was also on | 3,000 (85%) sent; 80% done when the run ended | 212; 207 | 879 |
+| The same, on three cores of a busy host | 2,860 (82%); done in 350 s | 300; 203 | 627 |
+| As the first, while the servers' own cleanup was also on | 3,000 (85%) sent; 80% done when the run ended | 212; 207 | 879 |
 | Three storage nodes, each with a third of the limit | 1,600 (46%); 63% done | 191; 208 | 841 |
 
-The second row was a mistake in the setup. It sent about 1.1 million keys to delete 0.8 million, so I infer that two cleaners shared the limit and deleted the same files.
-The third is a miss that I had not expected. A node's share is eleven requests a second, and the client chooses endpoints by requests in flight, not evenly, so the busiest node
+The third row was a mistake in the setup. It sent about 1.1 million keys to delete 0.8 million, so I infer that two cleaners shared the limit and deleted the same files.
+The fourth is a miss that I had not expected. A node's share is eleven requests a second, and the client chooses endpoints by requests in flight, not evenly, so the busiest node
 sets the rate. S3 has no limit for each endpoint, so the client was not changed. One limit for all nodes would need them to coordinate on every request.
 
 ## Retries and hedging

@@ -25,6 +25,7 @@ class DoctorCommandTest {
     assertThat(result.get("passed").asBoolean()).isTrue();
     assertThat(result.findValuesAsText("name"))
         .contains("read", "write", "create-if-absent", "clock", "latency");
+    assertThat(runner.runText("doctor")).hasLineCount(result.get("checks").size());
     assertThat(directory.resolve(".doctor")).doesNotExist();
     assertThat(runner.runFailure(2, "doctor", "absent")).contains("does not exist");
   }

@@ -9,7 +9,6 @@ import io.tablelog.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,9 +50,11 @@ public final class DoctorCommand extends BaseCommand {
             .filter(check -> check.status() == Finding.Status.FAIL)
             .map(Finding::name)
             .toList();
-    printResult(
-        new Result(failedNames.isEmpty(), checks),
-        checks.stream().map(Finding::formatText).collect(Collectors.joining("\n")));
+    if (getOptions().isJson()) {
+      getConsole().printJson(new Result(failedNames.isEmpty(), checks));
+    } else {
+      checks.forEach(check -> check.formatLines().forEach(getConsole()::printLine));
+    }
     if (!failedNames.isEmpty()) {
       throw new CommandFailedException("These checks failed: " + String.join(", ", failedNames));
     }

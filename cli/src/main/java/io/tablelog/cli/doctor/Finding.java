@@ -1,5 +1,6 @@
 package io.tablelog.cli.doctor;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,8 @@ record Finding(String name, Status status, String detail, @Nullable String fix) 
     return new Finding(name, Status.FAIL, detail, fix);
   }
 
-  String formatText() {
-    return "%s  %s: %s".formatted(status, name, detail)
-        + (fix == null ? "" : "\n      Fix: " + fix);
+  List<String> formatLines() {
+    String summary = "%s  %s: %s".formatted(status, name, detail);
+    return fix == null ? List.of(summary) : List.of(summary, "      Fix: " + fix);
   }
 }
