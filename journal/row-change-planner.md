@@ -33,7 +33,7 @@ keep the engine's meaning. The price is that the key pages with a match are deco
 | Where an output row came from | A pair of positions for each row | Outputs keep their inputs' order, so a bitmap of origins and a first position suffice. |
 
 Bitmaps are kept serialized, and equal ones are shared. A file of 3 million rows with 2,000 updated ones takes 4,862 bytes under Java
-serialization, class descriptors included. That extrapolates to under 250 MB for 50,000 such files; a merge of that size was not run here.
+serialization, class descriptors included. That extrapolates to under 250 MB for 50,000 such files. [The long merge](long-merge.md) had as many files, but small ones.
 
 ## Sources that do not fit
 
@@ -61,6 +61,16 @@ The first version ran 32 tasks with 16 prefetching threads each on four cores. T
 A warm process lost little, so the likely cause is that the JIT compiler hardly got a core. After that, index lookups and filter probes took a third of the
 samples, in cache misses, which loops without dependent branches overlap.
 
+The widest gap between interfaces is a source that Spark must store and `DataEngine` still holds in memory: Spark's rows are larger, and it gets a sixteenth of the heap against a sixth. With 10 million source rows, 25 million target rows
+and a 4 GB heap, `MERGE` took 2.4 times as long as the Java API. Sorting runs had 25% of its samples, and answering the buckets' requests 15%, mostly in cache misses. These are three alternating runs on four shared cores, in seconds:
+
+| Change | Before | After |
+|---|---|---|
+| A radix sort that writes each record to its position, and batched lookups in the buckets (`MERGE`) | 15.5, 15.8, 14.3 | 14.1, 12.6, 12.6 |
+| Loading a batch's slots before inserting into the index (Java API); reverted | 6.7, 6.3, 6.0 | 7.2, 6.1, 6.5 |
+
+`CALL merge` also shuffles and sorts its source in Spark to find repeated keys, which took about a third of its samples. The planner's buckets could find them, but that is not built.
+
 Still open: the partition column of a key is decoded although it is constant, one file is one task, and a cold JVM takes two to five times as long as a warm one on large merges.
 
 ## Finishing beside other statements
@@ -81,6 +91,17 @@ each new reservation queued behind the others again. Reruns now share one transa
 
 The first policy relied on holds alone. A test with ten allowed rounds then failed, because denied holds used them up, whereas the previous release
 had reserved after one conflict. The last allowed round now always takes the full reservation.
+
+## A livelock in the serial execution test
+
+A long run of Spark's `SerialExecutionTest` with a stored source once exceeded 330 s. With 60 statements for each session and seed 2, it did so again. No thread was deadlocked. But the history showed no statement
+for the last 140 s and gaps of 25 s between appends, while two statements kept running Spark jobs.
+
+Two things combined. The test's broadcast limit of 100 bytes gave blocks of one row, and a shuffle's requests grow with the square of its block count, so a round on a few hundred rows outlasted any hold. Its small task size
+also kept every round off the driver, and after two released holds the planner ran those Spark jobs inside its holds. Users could meet the second cause with large appended files.
+
+Now a hold contains no task of the engine, the driver takes rounds of up to 1 GiB once three rounds of tasks have not shrunk, and Spark's blocks have at least 4 KiB. We made these changes together. The same case,
+with the test unchanged, then took 74 s, against 48 and 50 s for the two others.
 
 ## Checks
 
