@@ -101,6 +101,25 @@ final class StatementRun {
    * @throws StaleSourceException if the statement must read its source again
    */
   JobResult runRounds(@Nullable BatchId batch) {
+    runFirstRound();
+    if (batch == null
+        && statement.skipsEmptyCommit()
+        && edits.isEmpty()
+        && transaction.getDefinition().equals(firstSnapshot.getDefinition())) {
+      return edits.createResult(new Committed(firstSnapshot.getVersion(), false), 1);
+    }
+    for (int passCount = 1; ; passCount++) {
+      int remainingPassCount = policy.maxRoundCount() - passCount;
+      Optional<Committed> committed =
+          tryCommit(batch, /* isLastPass= */ remainingPassCount <= 0)
+              .or(() -> catchUp(batch, /* isLastRound= */ remainingPassCount == 1));
+      if (committed.isPresent()) {
+        return edits.createResult(committed.get(), result.getRoundCount());
+      }
+    }
+  }
+
+  private void runFirstRound() {
     if (!otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
       transaction.recordRead(statement.getOtherReads());
     }
@@ -110,48 +129,48 @@ final class StatementRun {
             .withStatistics(StatisticsSelection.of(plan.getPruningFieldIds()))
             .scanFiles(readPredicate));
     runRound();
-    if (batch == null
-        && statement.skipsEmptyCommit()
-        && edits.isEmpty()
-        && transaction.getDefinition().equals(firstSnapshot.getDefinition())) {
-      return edits.createResult(new Committed(firstSnapshot.getVersion(), false), 1);
+  }
+
+  /** Returns empty if the statement needs another round. */
+  private Optional<Committed> tryCommit(@Nullable BatchId batch, boolean isLastPass) {
+    if (!isLastPass && delays.isStillConverging()) {
+      return Optional.empty();
     }
-    for (int passCount = 1; ; passCount++) {
-      boolean isLastPass = passCount >= policy.maxRoundCount();
-      if (isLastPass || !delays.isStillConverging()) {
-        if (passCount > 1 && !transaction.isHolding()) {
-          // Leaves room for the last round's files, so that no list is staged during a hold.
-          transaction.stageFiles();
-        }
-        try {
-          Committed committed =
-              batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
-          return edits.createResult(committed, result.getRoundCount());
-        } catch (CommitConflictException conflict) {
-          if (isLastPass) {
-            throw conflict;
-          }
-          delays.checkCanFinish(conflict);
-        }
-      }
-      if (passCount + 1 == policy.maxRoundCount()) {
-        delays.reserveLastRound();
-      }
-      collectBacklog();
-      // The commit of a concurrent run changes the same rows, so this run would redo all of them.
-      Optional<Committed> duplicate =
-          batch == null || delays.fitsDriver(backlog)
-              ? Optional.empty()
-              : transaction.findDuplicate(batch);
-      if (duplicate.isPresent()) {
-        return edits.createResult(duplicate.get(), result.getRoundCount());
-      }
-      if (backlog.isEmpty()) {
-        delays.recordRound(0, Duration.ZERO, /* ranInDriver= */ true);
-      } else {
-        runRound();
-      }
+    if (result.getRoundCount() > 1 && !transaction.isHolding()) {
+      // Leaves room for the last round's files, so that no list is staged during a hold.
+      transaction.stageFiles();
     }
+    try {
+      return Optional.of(
+          batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch));
+    } catch (CommitConflictException conflict) {
+      if (isLastPass) {
+        throw conflict;
+      }
+      delays.checkCanFinish(conflict);
+      return Optional.empty();
+    }
+  }
+
+  /** Runs the next round, unless it returns the commit of a concurrent run of {@code batch}. */
+  private Optional<Committed> catchUp(@Nullable BatchId batch, boolean isLastRound) {
+    if (isLastRound) {
+      delays.reserveLastRound();
+    }
+    collectBacklog();
+    if (backlog.isEmpty()) {
+      delays.recordRound(0, Duration.ZERO, /* ranInDriver= */ true);
+      return Optional.empty();
+    }
+    // That commit changes the same rows, so this run would redo all of them.
+    Optional<Committed> duplicate =
+        batch == null || delays.fitsDriver(backlog)
+            ? Optional.empty()
+            : transaction.findDuplicate(batch);
+    if (duplicate.isEmpty()) {
+      runRound();
+    }
+    return duplicate;
   }
 
   private void collectBacklog() {
