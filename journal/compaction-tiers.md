@@ -1,0 +1,46 @@
+# Compaction in tiers
+
+## The problem
+
+A streamed partition should have at most 100 small files, and each byte should be rewritten at most four times. The first planner combined every file of
+up to 1 MiB in each pass, and larger ones if they were at most twice the smaller ones together. That is right for a single run, but a worker that plans every
+few seconds rewrites the same megabyte for each new file.
+
+## Options
+
+`experiments/maintenance/run INSTALLATION TierPolicies` simulates 200,000 appends to one partition with a target of 128 MiB. A cell has the bytes written over the
+bytes appended, the same for rows, and the most small files after a step.
+
+| Policy | 10 KB files, 1 a step | The same, 150 a step | 10 KB of which 7 are footer, 3 a step | 10 to 10,000 rows, 1 a step |
+|---|---|---|---|---|
+| The first planner | 48.2; 48.2; 5 | 5.5; 5.5; 4 | 16.0; 52.5; 5 | 7.9; 8.0; 5 |
+| Tiers of rows, fan-in 4 | 5.5; 5.5; 19 | 3.2; 3.2; 9 | 1.8; 5.5; 21 | 3.6; 3.6; 24 |
+| Fan-in 10 | 3.7; 3.7; 36 | 2.7; 2.7; 15 | 1.4; 4.6; 38 | 2.6; 2.7; 37 |
+| **Fan-in 20** | 2.9; 2.9; 57 | 2.7; 2.7; 21 | 1.1; 3.7; 59 | 2.5; 2.6; 69 |
+| Fan-in 32 | 2.9; 2.9; 72 | 2.7; 2.7; 32 | 0.9; 2.8; 92 | 2.0; 2.0; 89 |
+| Tiers of bytes, fan-in 20 | 2.9; 2.9; 57 | 2.7; 2.7; 21 | 1.2; 3.8; 57 | 2.0; 2.1; 68 |
+
+Of those tried, 20 is the smallest fan-in that stays under four rewrites even when counted in rows, and it leaves room for the files that arrive between steps.
+
+I expected tiers of bytes to fail where footers dominate, because 20 files can then combine into one that is still in their tier. These streams do not show
+that: bytes did as well as rows. Rows stay because they make the bound a guarantee. Twenty files of a tier always have enough rows for the next.
+
+A level stored with each file would allow an optimal schedule. It was not built, since it needs a new attribute that imported files and format version 1 lack.
+
+## Idle partitions
+
+Tiers alone leave yesterday's partition with about 30 small files forever. Combining them after a few quiet minutes would turn an hourly job back into the first
+planner's case, so a partition must be quiet for 67 minutes. Files carry no time, and finding one for each `addedVersion` would cost log reads. So a worker remembers when it
+saw a partition change, and a new worker assumes the time of the table's last commit. A restart can only postpone this merge.
+
+## Purges
+
+One delete by user can put a vector on every file, so all deadlines fall in one second. A fixed slot for each partition in a 20-day cycle would spread the rewrites perfectly,
+but would rewrite some files hours after their first delete. Instead, each file is due at a hashed time in the last third of its 20 days. If deletes reach every file daily, that rewrites a
+file every 16.7 days on average, or 20% more than the minimum. The first wave after one table-wide delete runs at 2.5 times that steady rate. These two figures are arithmetic, not measurements.
+
+## Sorted tables
+
+A merge wrote updated rows in the order of their old files, and inserted rows in the order of the source. Compaction cannot repair that in large files, because nothing
+records which files are sorted. Capping a merge's files at half the target would make compaction sort them later, but writes their bytes twice.
+So each task sorts its buffer of rows before writing it. The driver then needs 4 bytes a row to retract one, since positions no longer follow origins.

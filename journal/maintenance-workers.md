@@ -1,0 +1,60 @@
+# Maintenance workers
+
+## The problem
+
+Nothing compacted by default, and a table of real rows reached 3,600 files in two minutes. Rewriting rows inside a server would put a decoder of users' files, and its
+garbage, beside the commit loop. So the work runs in a child process, and any number of such processes must share a table.
+
+## Sharing partitions
+
+| Design | Why not, or why |
+|---|---|
+| Hash partitions over the server list | Workers on other machines are not in it, and a dead server's partitions have no owner. |
+| Heartbeat objects, and rendezvous hashing | It adds a kind of object and a listing, and a worker that is alive but cannot work, for lack of a right or of disk, keeps its partitions. |
+| **Declare a batch's partitions in its transaction's lease** | It reuses a record that compaction already honoured, costs one log write a batch, and covers `compact` and Spark's procedure too. A faster worker simply takes more. |
+
+Only the third was built. Its cost is that every worker scans every changed partition's file list. A worker declares, reads the leases, and withdraws from any partition that another
+has declared. Letting the lower lease id win instead is wrong, since the higher one may have checked before the lower one declared. If both withdraw, they retry after a random delay.
+
+A compactor also checks the declarations before it commits, to spare an overwrite. It would then discard its finished copy because of another worker's brief second declaration, so it looks again
+after a second. The lease has a timeout of one minute, because with the catalog's hour a killed `compact` would block its partitions for that long.
+
+## Progress
+
+A compaction used to give up a group after 30 refusals, so frequent statements could starve it, and a reservation that only delayed it was never counted. It now reserves a turn after five
+refusals or 15 s. The turn doubles from 10 s until it outlasts the older turns of statements. In `SharedTableTest` a delete overtakes every catch-up, and the first step still commits.
+
+A file that kills the process would be chosen again after each restart. So a worker's first batch has one partition, and batches then grow fourfold. The dead worker's lease hides the bad partition from its successor for a minute.
+
+## Memory
+
+The first sizing allowed a thread for each 192 MB of heap, and a smallest heap of 256 MB. One imported file of 293 MiB with 30 columns then exhausted even 512 MB. I blamed the sort buffer
+and halved it, which did not help. A class histogram showed 258 MB of byte arrays and 188 MB of long arrays, which fits pages as large as their column chunks, each held fetched, decompressed and decoded.
+That file is rewritten with 1 GiB. Tablelog's own files of the same rows are sorted with 512 MiB.
+
+## Throughput
+
+`experiments/maintenance/run INSTALLATION WorkerScaling ...` gives each worker one core of an 8-core machine, and 490 MB in files of 1 MB. One storage node with the `s3-standard` profile and a
+server shared a 4-core machine, behind a tunnel that uses both machines' cores. Cells are MB/s of input in consecutive runs; the first of each includes new processes' compilation.
+
+| Workers | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| One thread each | 9, 11, 11, 11 | 17, 18 | not run | not run |
+| Two threads each | 12, 15, 16 | 27, 25 | 37, 36 | 47, 47, 48 |
+
+No copy was discarded in any run, so declarations do keep workers apart. With one thread, a worker's core was idle for a large part of the time, while it waited for a download or an upload. A second
+thread gained 40%, and is now the default. The copier alone reaches 43 MB/s on a core. Of that worker's first 130 s of processor time, the compiler took 21 s, the S3 client 16 s and the collector 12 s.
+
+With eight workers, about half of their machine was idle, and 10 to 14% of its time was stolen by the host. That points to the store or the tunnel, but I did not measure their capacity in this run.
+Over loopback on one busy machine, one, two and three workers reached 13 to 15, 29, and 37 to 42 MB/s, which is nearly linear.
+
+## Append latency
+
+`StreamedTable 100 6` ran 30 appends a second on a default cluster of three storage nodes and two servers, all on one 8-core machine, with maintenance on and off in turn.
+
+| Maintenance | p50, ms | p99, ms | Most files in the partition with 15 appends/s | With 2 appends/s |
+|---|---|---|---|---|
+| on | 210, 211, 215 | 357, 354, 352 | 201, 188, 194 | 52, 48, 39 |
+| off | 202, 206, 205 | 325, 335, 326 | 1,520, 1,526, 1,500 | 207, 221, 207 |
+
+Compaction wrote 0.7 times the appended bytes, but runs of 100 s fill only the first tier; [compaction-tiers.md](compaction-tiers.md) has the long run.
