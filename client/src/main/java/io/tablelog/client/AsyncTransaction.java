@@ -381,12 +381,8 @@ public final class AsyncTransaction {
       BoundPredicate scanned =
           compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
 
-      StatisticsSelection filtered = StatisticsSelection.of(scanned.getFieldIds());
       BoundPredicate filter =
-          commit.getRemovedFiles().stream()
-                  .allMatch(file -> scanned.mayMatch(file) && !filtered.isOmittedFrom(file))
-              ? scanned
-              : BoundPredicate.ALWAYS_TRUE;
+          commit.removesOnlyMatches(scanned) ? scanned : BoundPredicate.ALWAYS_TRUE;
       boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
       java.util.function.Predicate<DataFile> isRelevant =
           file -> readsAll || commit.removesFile(file) || readSet.mayMatch(file);

@@ -3,8 +3,10 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableSet;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
@@ -40,6 +42,11 @@ final class PendingCommit {
 
   /** The additions, even cancelled ones, that had a path from another allocator. */
   private final List<DataFile> foreignAdditions = new ArrayList<>();
+
+  /** Matches every removed file that is not in {@link #unevaluatedRemovals}. */
+  private @Nullable BoundPredicate matchedPredicate;
+
+  private final List<DataFile> unevaluatedRemovals = new ArrayList<>();
 
   private volatile Consumer<List<DataFile>> previewListener = files -> {};
   private boolean hasUnnumberedRemoval;
@@ -134,6 +141,7 @@ final class PendingCommit {
   synchronized void removeFiles(Collection<DataFile> files) {
     checkModifiable();
     removed.addFiles(files);
+    unevaluatedRemovals.addAll(files);
     hasUnnumberedRemoval |= !files.stream().allMatch(DataFile::hasLineage);
   }
 
@@ -166,8 +174,19 @@ final class PendingCommit {
     return file.equals(removed.findFile(file));
   }
 
-  synchronized List<DataFile> getRemovedFiles() {
-    return removed.listFiles();
+  /**
+   * Returns whether a scan with {@code predicate} returns every removed file. It evaluates only the
+   * files that were removed since the last call, because it runs during a hold.
+   */
+  synchronized boolean removesOnlyMatches(BoundPredicate predicate) {
+    StatisticsSelection filtered = StatisticsSelection.of(predicate.getFieldIds());
+    List<DataFile> files =
+        predicate.equals(matchedPredicate) ? unevaluatedRemovals : removed.listFiles();
+    boolean allMatch =
+        files.stream().allMatch(file -> predicate.mayMatch(file) && !filtered.isOmittedFrom(file));
+    matchedPredicate = allMatch ? predicate : null;
+    unevaluatedRemovals.clear();
+    return allMatch;
   }
 
   /** Returns a writer to a new upload, so that a list which is never committed is an orphan. */

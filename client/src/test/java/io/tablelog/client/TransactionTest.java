@@ -76,6 +76,22 @@ class TransactionTest extends DirectModeFixture {
   }
 
   @Test
+  void reportsTheLossOfAFileThatItRemovedAfterAnEarlierAdvance() {
+    try (Transaction late = table.beginTransaction();
+        Transaction early = table.beginTransaction()) {
+      late.recordRead(hasTag("b"));
+      assertThat(late.advanceReadVersion()).isEmpty();
+      late.removeFiles(inputs);
+      assertThat(late.advanceReadVersion()).isEmpty();
+      early.removeFiles(inputs);
+      early.commitWithoutBatchId();
+      assertThat(late.advanceReadVersion())
+          .flatMap(Change::removedFiles)
+          .containsExactlyInAnyOrderElementsOf(inputs);
+    }
+  }
+
+  @Test
   void conflictsWithTheDropOfAFilteredColumn() {
     try (Transaction filtered = table.beginTransaction();
         Transaction unfiltered = table.beginTransaction()) {
