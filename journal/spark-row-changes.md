@@ -78,3 +78,34 @@ The disk run preceded the three changes, and the store run had them.
 The delete misses the goal of a third. The two scans ran one after the other, and on the store their ranges overlap (1,055 to 1,574, and 981 to 1,616), so that pair does not settle the cost of vectors.
 
 In a 1,000-row upsert, about two thirds of the time is Spark's analysis, compilation and evaluation of the source query, which the connector does not control.
+
+## The one-user delete
+
+With 10 million rows on an idle machine, the delete still took 249 ms on disk and 664 ms on the store: 0.40 and 0.48 of Iceberg's time, against a target of a third.
+
+**Profile.** On disk, the equality filter had 91 of the 216 samples of reading files, and Zstandard 64. We suspected that its binary search mispredicts a branch for half of the rows. On the store, a trace showed seven sequential requests: the head, the batch id,
+the lease, the footers, the keys, the vector and the commit. The statement read a 64 KiB tail and 3.6 to 3.8 MB of each 59 MB file.
+
+**Roofline on the store.** One GET and three PUTs take 207 ms. The slowest of ten footers takes about 65 ms, and the slowest of twenty key ranges 100 ms. That is 372 ms, and the same statement on disk spends about 190 ms in Spark and in decoding,
+of which only a part overlaps the requests. The target is 450 ms.
+
+| Change | Its own effect |
+|---|---|
+| Test one bit of a hash bitmap for each row, instead of searching | The filter went from 1.4 to 1.1 times Zstandard's samples |
+| Look up the batch id after opening the lease, which has confirmed the head | One request fewer, which had taken 26 to 69 ms. A rerun now opens a lease |
+| Broadcast no empty source | 4 of the driver's 41 samples |
+| Read a local range into one array, instead of in 8 KiB pieces | At most 22 of 255 samples |
+
+Together they gave 194 ms on disk, or 0.29. **On the store the delete took 662 ms, or 0.49, so the target is still missed there.** The S3 client was replaced by one that needs more processor time between the two runs, which may hide the gain; we did not separate the two.
+
+A cache of footers would save 65 ms in this benchmark, which repeats its statement on ten files, and nothing on a table of millions. We did not build it. The next real step is to read while the lease is being opened,
+which needs tasks that get their file allocator late.
+
+## Concurrent changes that failed a statement
+
+**An added column.** Continuing with the old schema would be wrong, because an update would drop the new column's values in rows that were appended since. Analyzing the statement again is impossible, because only the resolved plan remains.
+The statement therefore starts again with the columns spliced into that plan. It still fails where a new analysis could differ: if the source has a column of that name, or reads the target.
+Our first version handled only a scan as the target, and missed that `CALL merge` and `TRUNCATE` use a local relation.
+
+**An append during an overwrite.** The connector refused this on purpose, so as not to delete rows that the job had never seen. But an overwrite reads no row, the Java API already finished it, and beside streams it could never commit.
+It now runs on the planner, which removes whole files unread. That also removed the connector's own code for finding those files.
