@@ -67,6 +67,8 @@ at 1x: the time with that one change switched off, over the time with all on. Di
   commit that was acknowledged between the two calls.
 - `ColdStartRoundsTest` holds a plan to four rounds and fewer than 50 requests, and an append to six rounds.
 
+The in-memory table was removed later. A library should not start a thread that computes in its user's process, and with the archive its gain was within the noise.
+
 ### Packs
 
 One object with the whole tail would save one more round, but rewriting it at every 16th object writes each

@@ -29,6 +29,26 @@ in progress, plus a 64th of the server's limit.
 
 This change has been measured only in the simulation.
 
+## The running bound, restored
+
+The rate is now required at every moment from the sixth second on. With that bound, 9 of 64 seeds failed, for two reasons that a trace of the calls showed.
+
+Most were a fault of the model. A crashed process refused new calls at once, but left pending ones unanswered for 30 s, and a ping ignored its timeout. A client
+whose ping was pending therefore never saw the restart. A real process's connections are reset when it dies, and now a simulated one's are too.
+
+The others were a fault of the product. One idle client took the busy committer for silent and committed through another server. The committer lost that race and redirected its
+whole queue to the winner, which then fell silent in turn. Now a server with many more requests than the winner keeps them for five more races, and a client whose commits wait for their
+window allows the longest silence.
+
+| Change | Failed seeds |
+|---|---|
+| A client keeps its window through an outage, which was my first guess | 8 of 64 |
+| A crash resets pending calls | 5 of 128 |
+| The committer keeps its backlog | 2 of 512 |
+| A full window lengthens the silence timeout | 1 of 512 |
+
+The remaining seed, 401, was five appends below the bound: after a restart, the load still moved twice between two cold servers.
+
 ## Other gaps closed
 
 Random seeds now draw cleanup steps as small as one file or lease, and their workers are principals that try to renew and close each other's leases. Seeded bugs in

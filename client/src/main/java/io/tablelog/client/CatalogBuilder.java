@@ -100,7 +100,7 @@ public final class CatalogBuilder {
     return this;
   }
 
-  /** Sets how many of a table's top-ranked servers share its reads. The default is 2. */
+  /** Sets how many servers share a table's reads, its committer last. The default is 2. */
   @CanIgnoreReturnValue
   public CatalogBuilder setReadServerCount(int readServerCount) {
     routing =

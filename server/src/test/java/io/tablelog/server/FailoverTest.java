@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -93,15 +95,17 @@ class FailoverTest extends ServerFixture {
   void keepsTheNextServerFollowingAnActiveTable() throws Exception {
     Table table = closeLater(configureClient(ranks.get(0)).build()).loadTable(TABLE);
     AtomicLong batchNumber = new AtomicLong();
+    Set<String> followedVersions = new HashSet<>();
     waitUntil(
         () -> {
           appendBatch(table, "writer", batchNumber.incrementAndGet());
-          return fetchPath(servers.get(ranks.get(1)), "/metrics")
+          fetchPath(servers.get(ranks.get(1)), "/metrics")
               .body()
-              .contains("tablelog_table_version{table=\"tags\"}");
+              .lines()
+              .filter(line -> line.startsWith("tablelog_table_version{table=\"tags\"}"))
+              .forEach(followedVersions::add);
+          return followedVersions.size() >= 3;
         });
-    String head = "\"version\":" + appendBatch(table, "writer", 0).version() + ",";
-    waitUntil(() -> fetchPath(servers.get(ranks.get(1)), "/status.json").body().contains(head));
     assertThat(fetchPath(servers.get(ranks.get(1)), "/metrics").body())
         .doesNotContain("tablelog_commits_total{");
   }

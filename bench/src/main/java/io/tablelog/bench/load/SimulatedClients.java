@@ -80,11 +80,13 @@ public final class SimulatedClients implements Clients {
     this.measurements = measurements;
     this.share = share;
     faultLoop = new EventLoop(clock, measurements);
-    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int threadCount = Math.max(1, processorCount / 4);
     digesters = new DigestPool(threadCount);
-    // Merges handle long file lists, so they have their own threads and their own bulk calls.
+    // A call is sent on its client's loop, so fewer loops could not offer a burst on time.
     clientLoops =
-        Stream.generate(() -> new EventLoop(clock, measurements)).limit(threadCount).toList();
+        Stream.generate(() -> new EventLoop(clock, measurements)).limit(processorCount).toList();
+    // Merges handle long file lists, so they have their own threads and their own bulk calls.
     mergeLoops =
         Stream.generate(() -> new EventLoop(clock, measurements)).limit(threadCount).toList();
     writerFileCreator = new DataFileCreator(infrastructure::createEmptyObjects, workers);

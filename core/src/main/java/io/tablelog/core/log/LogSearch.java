@@ -16,8 +16,8 @@ public final class LogSearch {
   private static final int FAN_OUT = 16;
   private static final int WINDOW_GROWTH_FACTOR = 6;
 
-  /** After a single probe, because a quiet table is rarely more than a few objects ahead. */
-  private static final int SECOND_WINDOW_SIZE = 3;
+  /** Smaller windows grow half as fast, because a quiet table is only a few objects ahead. */
+  private static final int MIN_FAST_GROWING_WINDOW_SIZE = 8;
 
   /** A longer backlog is skipped by search, because a checkpoint covers most of it. */
   private static final int MAXIMUM_WINDOW_SIZE = 256;
@@ -69,10 +69,7 @@ public final class LogSearch {
             index ->
                 index < windowSize
                     ? completedFuture(knownSequence + index)
-                    : findHead(
-                        log,
-                        knownSequence + windowSize,
-                        windowSize == 1 ? SECOND_WINDOW_SIZE : windowSize * WINDOW_GROWTH_FACTOR));
+                    : findHead(log, knownSequence + windowSize, growWindow(windowSize)));
   }
 
   /**
@@ -108,6 +105,10 @@ public final class LogSearch {
       }
     }
     return searchRange(below, satisfying, sequence -> log.testHeader(sequence, condition));
+  }
+
+  private static int growWindow(int windowSize) {
+    return windowSize * WINDOW_GROWTH_FACTOR / (windowSize < MIN_FAST_GROWING_WINDOW_SIZE ? 2 : 1);
   }
 
   private static CompletableFuture<Long> findDistantHead(LogReader log, long knownSequence) {

@@ -84,24 +84,28 @@ final class Route {
     return requestClass == RequestClass.RENEWAL ? renewalWindow : window;
   }
 
-  /**
-   * Returns the healthiest reachable server that is not excluded. Commits need no warm cache. While
-   * all servers recover, reads leave the first rank to the backlog of commits.
-   */
+  /** Returns the healthiest reachable server that is not excluded. Commits need no warm cache. */
   @Nullable ServerMonitor chooseServer(Predicate<ServerMonitor> isExcluded) {
     ServerMonitor best = null;
     Health bestHealth = Health.SILENT;
     for (ServerMonitor server : servers) {
       Health actual = server.getHealth();
       Health health = carriesCommits && actual == Health.RECOVERING ? Health.HEALTHY : actual;
-      boolean sparesCommitter =
-          health == Health.RECOVERING && health == bestHealth && ranks.get(0).equals(best);
-      if ((health.compareTo(bestHealth) < 0 || sparesCommitter) && !isExcluded.test(server)) {
+      if (health.compareTo(bestHealth) < 0
+          && !isExcluded.test(server)
+          && (carriesCommits || !isReservedForCommits(server))) {
         best = server;
         bestHealth = health;
       }
     }
     return best;
+  }
+
+  /** A single plan would make a restarted committer load the index while it has a backlog. */
+  private boolean isReservedForCommits(ServerMonitor server) {
+    return server.equals(ranks.get(0))
+        && server.hasJustRestarted()
+        && ranks.stream().skip(1).anyMatch(other -> other.getHealth() != Health.UNREACHABLE);
   }
 
   /** Returns the silent server that answered last. It finds requests waiting if it resumes. */
@@ -112,10 +116,11 @@ final class Route {
   }
 
   synchronized void recordAnswer(ServerMonitor server, long sentNanos, long nowNanos) {
-    if (!carriesCommits) {
+    if (carriesCommits) {
+      server.recordCommit();
+      servers = servers.get(0).equals(server) ? servers : moveToFront(ranks, server);
+    } else {
       server.recordRead();
-    } else if (!servers.get(0).equals(server)) {
-      servers = moveToFront(ranks, server);
     }
     // The cap keeps an outage from slowing the next detection.
     long latencyNanos = Math.min(nowNanos - sentNanos, LOAD_STALL_TIMEOUT.toNanos());
@@ -143,7 +148,8 @@ final class Route {
   /** Returns whether {@code server} has completed another request, and so is only busy. */
   boolean hasAnsweredSince(ServerMonitor server, long sinceNanos) {
     LastAnswer last = lastAnswer;
-    return last != null && last.server().equals(server) && last.timeNanos() - sinceNanos > 0;
+    return server.hasCommittedSince(sinceNanos)
+        || (last != null && last.server().equals(server) && last.timeNanos() - sinceNanos > 0);
   }
 
   /**

@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * How a client spreads its requests.
  *
- * @param readServerCount how many of a table's top-ranked servers share its reads
+ * @param readServerCount how many servers share a table's reads
  * @param silenceTimeout how long a server with a pending request may answer nothing, not even a
  *     ping, before requests go to the next server. False alarms lengthen it for a while.
  * @param fallbackDelay how long all servers must have been lost before a request other than a

@@ -86,6 +86,8 @@ final class ServerMonitor {
   private volatile HealthPeriod current = new HealthPeriod(Health.HEALTHY, 0);
   private String lossReason = "";
   private long lossNanos;
+  private volatile long restartNanos;
+  private volatile long lastCommitNanos;
   private long stableSinceNanos;
   private int timeoutFactor = 1;
   private long lastUseNanos;
@@ -105,6 +107,7 @@ final class ServerMonitor {
     this.scheduler = scheduler;
     this.silenceTimeout = silenceTimeout;
     this.budgetFullNanos = scheduler.getNanoTime();
+    this.lastCommitNanos = budgetFullNanos;
     this.lastPingNanos = budgetFullNanos - PROBE_INTERVAL.toNanos();
   }
 
@@ -139,6 +142,23 @@ final class ServerMonitor {
   boolean mayBeBusy() {
     return getHealth() == Health.SILENT
         && measureOutage().compareTo(Health.SILENT.period.dividedBy(3)) < 0;
+  }
+
+  /** Returns whether the server may still be draining the backlog of an outage. */
+  boolean hasJustRestarted() {
+    return getHealth() == Health.RECOVERING
+        && scheduler.getNanoTime() - restartNanos < STABLE_PERIOD.toNanos();
+  }
+
+  /**
+   * Reports that the server has answered a commit of any table, which proves its use of storage.
+   */
+  void recordCommit() {
+    lastCommitNanos = scheduler.getNanoTime();
+  }
+
+  boolean hasCommittedSince(long sinceNanos) {
+    return lastCommitNanos - sinceNanos > 0;
   }
 
   synchronized String describeLoss() {
@@ -302,6 +322,7 @@ final class ServerMonitor {
   private synchronized void recordPingAnswer() {
     pinging = false;
     if (current.health() == Health.UNREACHABLE) {
+      restartNanos = scheduler.getNanoTime();
       recordReturn(Health.RECOVERING);
       recordBacklog();
     }

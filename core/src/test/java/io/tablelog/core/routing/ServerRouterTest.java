@@ -102,6 +102,24 @@ class ServerRouterTest {
   }
 
   @Test
+  void asksNoOtherServerWhileTheCommitterCompletesCommitsOfAnotherTable() {
+    CommitRequest otherCommit =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "table" + index)
+            .filter(table -> ServerRanking.rankServers(table, addresses).equals(addresses))
+            .map(table -> COMMIT.toBuilder().setTable(table).build())
+            .findFirst()
+            .orElseThrow();
+    servers.get(0).latency = Duration.ofSeconds(5);
+    CompletableFuture<CommitResponse> delayed = service.submitCommit(COMMIT);
+    servers.get(0).latency = Duration.ofMillis(60);
+    while (!delayed.isDone()) {
+      assertThat(awaitResult(service.submitCommit(otherCommit), 200).hasAccepted()).isTrue();
+    }
+    assertThat(servers.get(1).commits).isEmpty();
+  }
+
+  @Test
   void waitsForTheSecondServerWhenTheFirstRedirectsToIt() {
     servers.get(0).latency = Duration.ofMillis(600);
     servers.get(0).redirectTo(addresses.get(1));
@@ -506,7 +524,11 @@ class ServerRouterTest {
 
     assertThat(List.of(readWithin(createService(), 1900), readWithin(createService(), 1900)))
         .containsOnly(1L, 2L);
+    servers.subList(1, 3).forEach(server -> server.failureCode = Code.OVERLOADED);
+    CompletableFuture<ReadResponse> spilled = service.readSnapshot(READ);
+    scheduler.runFor(Duration.ofSeconds(1));
     assertThat(servers.get(0).readCount).isZero();
+    assertThat(awaitResult(spilled, 10_000).getVersion()).isEqualTo(0);
   }
 
   @Test

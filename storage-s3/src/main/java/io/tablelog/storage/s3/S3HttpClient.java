@@ -15,6 +15,7 @@ import software.amazon.awssdk.http.SdkHttpMethod;
  */
 final class S3HttpClient implements SdkHttpClient {
   private final CompletableFuture<SdkHttpClient> client;
+  private final ReadLimiter readLimiter;
   private final boolean discardsConnectionAfter412;
 
   /**
@@ -22,8 +23,12 @@ final class S3HttpClient implements SdkHttpClient {
    *     announcing it. Amazon S3 does not, and a new connection to it would cost a TLS handshake
    *     after each lost race.
    */
-  S3HttpClient(CompletableFuture<SdkHttpClient> client, boolean discardsConnectionAfter412) {
+  S3HttpClient(
+      CompletableFuture<SdkHttpClient> client,
+      ReadLimiter readLimiter,
+      boolean discardsConnectionAfter412) {
     this.client = client;
+    this.readLimiter = readLimiter;
     this.discardsConnectionAfter412 = discardsConnectionAfter412;
   }
 
@@ -33,6 +38,7 @@ final class S3HttpClient implements SdkHttpClient {
     return new ExecutableHttpRequest() {
       @Override
       public HttpExecuteResponse call() throws IOException {
+        readLimiter.releasePermit();
         HttpExecuteResponse response = prepared.call();
         if (discardsConnectionAfter412 && response.httpResponse().statusCode() == 412) {
           prepared.abort();

@@ -32,12 +32,12 @@ public final class S3ObjectStore implements ObjectStore {
   private final S3ObjectRequests objects;
   private final S3Listings listings;
   private final S3Deleter deleter;
-  private final BlockingExecutor requestExecutor =
-      new BlockingExecutor("tablelog-s3-request", MAX_REQUEST_COUNT);
+  private final BlockingExecutor readExecutor =
+      new BlockingExecutor("tablelog-s3-read", MAX_REQUEST_COUNT);
 
-  /** A conditional write is a commit, which must not wait behind a backlog of reads. */
-  private final BlockingExecutor commitExecutor =
-      new BlockingExecutor("tablelog-s3-commit", MAX_REQUEST_COUNT);
+  /** A commit must not wait behind a backlog of reads. */
+  private final BlockingExecutor writeExecutor =
+      new BlockingExecutor("tablelog-s3-write", MAX_REQUEST_COUNT);
 
   /** Separate threads keep transfers, listings and deletes from delaying commits. */
   private final BlockingExecutor bulkExecutor =
@@ -74,12 +74,12 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<StoredObject>> getObject(String key) {
-    return requestExecutor.submitOperation(() -> objects.getObject(resolveKey(key)));
+    return readExecutor.submitOperation(() -> objects.getObject(resolveKey(key)));
   }
 
   @Override
   public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-    return requestExecutor.submitOperation(
+    return readExecutor.submitOperation(
         () -> {
           ObjectKeys.validateRange(key, offset, length);
           return objects
@@ -90,7 +90,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
-    return requestExecutor.submitOperation(
+    return readExecutor.submitOperation(
         () ->
             objects
                 .headObject(resolveKey(key))
@@ -112,7 +112,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
-    return requestExecutor.submitAction(() -> objects.putObject(resolveKey(key), bytes));
+    return writeExecutor.submitAction(() -> objects.putObject(resolveKey(key), bytes));
   }
 
   @Override
@@ -156,7 +156,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Obtains credentials, and describes their source without a secret. */
   public CompletableFuture<String> describeCredentials() {
-    return requestExecutor.submitOperation(
+    return readExecutor.submitOperation(
         () -> {
           var unused = transport.getCredentials().resolveCredentials();
           return transport.getCredentials().getName();
@@ -173,8 +173,8 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void close() {
-    requestExecutor.close();
-    commitExecutor.close();
+    readExecutor.close();
+    writeExecutor.close();
     bulkExecutor.close();
     listingExecutor.close();
     deleter.close();
@@ -187,7 +187,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Deletions yield to a conditional write that is throttled, because commits use those. */
   private <T> CompletableFuture<T> submitConditionalWrite(Supplier<T> write) {
-    return commitExecutor.submitOperation(
+    return writeExecutor.submitOperation(
         () -> {
           try {
             return write.get();

@@ -48,6 +48,7 @@ final class S3Transport implements AutoCloseable {
   private final ClientOptions clientOptions;
   private final WriteOptions writeOptions;
   private final EndpointBalancer<Route> balancer;
+  private final ReadLimiter readLimiter = new ReadLimiter();
   private final SdkHttpClient httpClient;
   private final Lazy<SdkHttpClient> stsHttpClient;
   private final CredentialSource credentials;
@@ -70,6 +71,7 @@ final class S3Transport implements AutoCloseable {
     httpClient =
         new S3HttpClient(
             startInBackground(HttpClients.configureClient(settings, settings.usesTls())::build),
+            readLimiter,
             !settings.getEndpoints().isEmpty());
     client = startInBackground(() -> clientOptions.createClient(settings, httpClient, credentials));
     startThread(SdkInitializer::initializeRequestPath);
@@ -113,6 +115,9 @@ final class S3Transport implements AutoCloseable {
   <T> T sendRequest(SdkHttpMethod method, String key, int bodyByteCount, Call<T> call) {
     S3Client startedClient = awaitClient();
     for (int attempt = 1; ; attempt++) {
+      if (isRead(method)) {
+        readLimiter.acquirePermit();
+      }
       Endpoint<Route> endpoint = balancer.acquireEndpoint();
       Route route = endpoint.getTarget();
       boolean responded = true;
@@ -141,6 +146,7 @@ final class S3Transport implements AutoCloseable {
           throw new StorageException(describeRequest(method, key) + message, !closed, failure);
         }
       } finally {
+        readLimiter.releasePermit();
         balancer.releaseEndpoint(endpoint, responded);
       }
     }
@@ -191,8 +197,11 @@ final class S3Transport implements AutoCloseable {
     boolean connectionClosed =
         failure instanceof NoHttpResponseException
             || (failure instanceof SocketException && failure.toString().contains("reset"));
-    return failure instanceof ConnectException
-        || (connectionClosed && (method == SdkHttpMethod.GET || method == SdkHttpMethod.HEAD));
+    return failure instanceof ConnectException || (connectionClosed && isRead(method));
+  }
+
+  private static boolean isRead(SdkHttpMethod method) {
+    return method == SdkHttpMethod.GET || method == SdkHttpMethod.HEAD;
   }
 
   /** A JVM's first clients are slow to create, so they overlap the caller's own start. */

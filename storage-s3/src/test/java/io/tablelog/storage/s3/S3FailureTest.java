@@ -22,7 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +52,20 @@ class S3FailureTest {
     assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
     assertThat(requestCount).hasValue(1);
     assertFailure(store.getObject("key"), true);
+  }
+
+  @Test
+  void sendsFurtherReadsWhileOthersWaitForTheirResponses() throws Exception {
+    int readCount = 2 + Runtime.getRuntime().availableProcessors();
+    CountDownLatch arrivals = new CountDownLatch(readCount);
+    S3Settings settings = createSettings(startServer(exchange -> arrivals.countDown()));
+    try (ObjectStore store =
+        new S3ObjectStore(settings.withRequestTimeout(Duration.ofMinutes(5)), "bucket")) {
+      var reads = Stream.generate(() -> store.getObject("key")).limit(readCount).toList();
+
+      assertThat(arrivals.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(reads).noneMatch(CompletableFuture::isDone);
+    }
   }
 
   @Test
