@@ -52,7 +52,7 @@ Three alternating runs of each version on three cores, at a load average of 60 t
 The thread that encodes CSV rows now has 13% of the profile's samples. Splitting and parsing have the rest.
 
 **The target of 5 ms for 200 rows is missed for the whole call.** Encoding takes 0.37 ms, but `appendRows` with a direct commit takes about 20 ms in a
-young process, and took 9 ms after 3,600 calls, under a profiler. The decline points to the JIT compiler; the rest of that time has not been broken down.
+young process, and took 9 ms after 3,600 calls, under a profiler. The decline points to the JIT compiler; [append-latency.md](append-latency.md) has the profile.
 
 ## Queries
 
