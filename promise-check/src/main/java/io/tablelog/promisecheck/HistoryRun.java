@@ -6,10 +6,15 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.engine.Verification;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.promisecheck.fault.Deployment;
 import io.tablelog.promisecheck.fault.FaultScheduler;
 import io.tablelog.promisecheck.fault.RunSettings;
 import io.tablelog.promisecheck.history.History;
+import io.tablelog.promisecheck.history.LogEntry;
+import io.tablelog.promisecheck.history.Recorder;
+import io.tablelog.promisecheck.history.Request;
+import io.tablelog.promisecheck.history.Request.ReadChanges;
 import io.tablelog.promisecheck.history.RunSummary;
 import io.tablelog.promisecheck.workload.Conversions;
 import io.tablelog.promisecheck.workload.Workload;
@@ -30,6 +35,7 @@ final class HistoryRun {
   private static final long WARM_VERSION = 40;
 
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration WORKER_LEASE_TIMEOUT = Duration.ofMinutes(1);
 
   private HistoryRun() {}
 
@@ -38,24 +44,33 @@ final class HistoryRun {
       throws IOException, InterruptedException, ExecutionException {
     Path historyDirectory = Files.createDirectories(directory.resolve("history"));
     try (Deployment deployment = new Deployment(directory, settings)) {
-      try (Catalog catalog = deployment.openCatalog()) {
-        Table table = catalog.createTable(Workload.TABLE_NAME, Workload.DEFINITION);
-        deployment.startProcesses(historyDirectory);
-        waitUntil(
-            "version " + WARM_VERSION, () -> table.getSnapshot().getVersion() >= WARM_VERSION);
+      createTable(deployment, settings);
+      Map<String, Integer> faultCounts;
+      long recoveryNanos;
+      List<String> survivors;
+      List<LogEntry> log = new ArrayList<>();
+      try (LogArchiver archiver =
+          settings.erasure() ? LogArchiver.startCopying(deployment.openCatalog()) : null) {
+        startWorkload(deployment, historyDirectory);
+        faultCounts = FaultScheduler.injectFaults(deployment, settings);
+        recoveryNanos = System.nanoTime();
+        survivors = deployment.finishClients();
+        if (archiver != null) {
+          log.addAll(archiver.finishCopying());
+        }
       }
-      Map<String, Integer> faultCounts = FaultScheduler.injectFaults(deployment, settings);
-      long recoveryNanos = System.nanoTime();
-      List<String> survivors = deployment.finishClients();
       try (Catalog catalog = deployment.openCatalog()) {
         Table table = catalog.loadTable(Workload.TABLE_NAME);
-        deleteAllGarbage(table);
+        deleteAllGarbage(table, settings.erasure() ? WORKER_LEASE_TIMEOUT : Workload.LEASE_TIMEOUT);
+        log.addAll(
+            Conversions.toLogEntries(
+                table.readChanges(
+                    log.size(), table.getSnapshot().getVersion(), Predicates.alwaysTrue())));
+        recordWholeFeeds(table, log.size(), historyDirectory);
         History.writeSummary(
             historyDirectory,
             new RunSummary(
-                Conversions.toLogEntries(
-                    table.readChanges(
-                        0, table.getSnapshot().getVersion(), Predicates.alwaysTrue())),
+                log,
                 deployment.listDeletions(table),
                 listDataKeys(table),
                 Workload.RETENTION.toMillis(),
@@ -72,8 +87,45 @@ final class HistoryRun {
     return History.readDirectory(historyDirectory);
   }
 
-  /** Expires all versions but the head. Leases of clients are closed or expire. */
-  private static void deleteAllGarbage(Table table) throws InterruptedException {
+  private static void createTable(Deployment deployment, RunSettings settings) {
+    try (Catalog catalog = deployment.openCatalog()) {
+      Table table = catalog.createTable(Workload.TABLE_NAME, Workload.DEFINITION);
+      if (settings.erasure()) {
+        table.alterTable(
+            SchemaChange.setProperty("retention", Workload.RETENTION.toSeconds() + "s"),
+            SchemaChange.setProperty(
+                "erasure-deadline", Workload.ERASURE_DEADLINE.toSeconds() + "s"));
+      }
+    }
+  }
+
+  private static void startWorkload(Deployment deployment, Path historyDirectory)
+      throws IOException, InterruptedException {
+    deployment.startProcesses(historyDirectory);
+    try (Catalog catalog = deployment.openCatalog()) {
+      Table table = catalog.loadTable(Workload.TABLE_NAME);
+      waitUntil("version " + WARM_VERSION, () -> table.getSnapshot().getVersion() >= WARM_VERSION);
+    }
+  }
+
+  /** Records the change feed of the final log, for the whole table and for each partition. */
+  private static void recordWholeFeeds(Table table, long headVersion, Path historyDirectory)
+      throws IOException {
+    try (Recorder recorder = new Recorder(historyDirectory, "coordinator")) {
+      for (int partition = Request.ALL_PARTITIONS;
+          partition < Workload.PARTITION_COUNT;
+          partition++) {
+        ReadChanges feed = new ReadChanges(0, headVersion, partition);
+        var unused = recorder.recordCall(feed, () -> Conversions.readFeed(table, feed));
+      }
+    }
+  }
+
+  /**
+   * Expires all versions but the head, and all leases with a timeout up to {@code maxLeaseTimeout}.
+   */
+  private static void deleteAllGarbage(Table table, Duration maxLeaseTimeout)
+      throws InterruptedException {
     waitUntil(
         "the expiry of all old versions and client leases",
         () -> {
@@ -81,7 +133,7 @@ final class HistoryRun {
           Snapshot head = table.getSnapshot();
           return head.getOldestRetainedVersion() == head.getVersion()
               && table.getLeases().stream()
-                  .noneMatch(lease -> lease.timeout().compareTo(Workload.LEASE_TIMEOUT) <= 0);
+                  .noneMatch(lease -> lease.timeout().compareTo(maxLeaseTimeout) <= 0);
         });
     table.runCleanup(Workload.CLEANUP_OPTIONS.withFullSweep(true));
   }

@@ -42,6 +42,12 @@ public final class PromiseCheckCommand implements Callable<Integer> {
   String profile = "none";
 
   @Option(
+      names = "--erasure",
+      description =
+          "Also run the servers' maintenance workers and purges, with an erasure deadline of 8 s.")
+  boolean erasure;
+
+  @Option(
       names = "--recheck",
       description = "Check the history of this kept run, and start nothing.")
   @Nullable Path keptDirectory;
@@ -66,7 +72,8 @@ public final class PromiseCheckCommand implements Callable<Integer> {
     int exitCode = 0;
     for (long seed : seeds) {
       RunSettings settings =
-          new RunSettings(seed, Duration.ofSeconds(seconds), clientCount, thinkMillis, profile);
+          new RunSettings(
+              seed, Duration.ofSeconds(seconds), clientCount, thinkMillis, profile, erasure);
       Path directory = Files.createTempDirectory("promise-check-" + seed + "-");
       System.out.println(settings + " in " + directory);
       if (!checkHistory(HistoryRun.recordHistory(directory, settings))) {

@@ -17,7 +17,8 @@ class PromiseCheckTest {
   @Test
   void keepsEveryPromiseUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
-    RunSettings settings = new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none");
+    RunSettings settings =
+        new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none", /* erasure= */ false);
 
     History history = HistoryRun.recordHistory(directory, settings);
 

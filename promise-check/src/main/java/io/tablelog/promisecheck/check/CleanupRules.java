@@ -145,7 +145,12 @@ record CleanupRules(
     return call.startNanos() - TimeUnit.MILLISECONDS.toNanos(stalenessMillis);
   }
 
-  private void checkExpiry(Call call, long version) {
+  boolean isDeleted(String path, long nanos) {
+    return summary.deletionNanos().getOrDefault(path, Long.MAX_VALUE)
+        <= nanos + CLOCK_TOLERANCE_NANOS;
+  }
+
+  void checkExpiry(Call call, long version) {
     violations.checkRule(
         Rule.RETAINED_VERSION,
         !isRetained(version, call.endNanos()),
@@ -154,7 +159,7 @@ record CleanupRules(
   }
 
   /** Returns whether {@code version} cannot have expired by {@code nanos}. */
-  private boolean isRetained(long version, long nanos) {
+  boolean isRetained(long version, long nanos) {
     return version >= model.getHeadVersion()
         || nanos + CLOCK_TOLERANCE_NANOS
             < model.getVersion(version + 1).earliestCommitNanos()

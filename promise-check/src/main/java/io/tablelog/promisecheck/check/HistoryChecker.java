@@ -37,6 +37,7 @@ public final class HistoryChecker {
     WriteRules writeRules = new WriteRules(model, violations);
     ReadRules readRules = new ReadRules(history, model, observed, violations);
     CleanupRules cleanupRules = new CleanupRules(history.summary(), model, observed, violations);
+    ErasureRules erasureRules = new ErasureRules(cleanupRules);
     for (Version version : model.getVersions(0, model.getHeadVersion())) {
       logRules.checkVersion(version);
       cleanupRules.checkPin(version);
@@ -48,6 +49,7 @@ public final class HistoryChecker {
       }
       readRules.checkCall(call);
       cleanupRules.checkCall(call);
+      erasureRules.checkCall(call);
       violations.checkRule(
           Rule.DOCUMENTED_OUTCOME,
           !call.hasOutcome(Outcome.UNEXPECTED_ERROR),

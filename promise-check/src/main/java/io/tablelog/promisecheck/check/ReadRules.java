@@ -3,11 +3,9 @@ package io.tablelog.promisecheck.check;
 import io.tablelog.promisecheck.check.TableModel.Version;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.Digest;
-import io.tablelog.promisecheck.history.FileRef;
 import io.tablelog.promisecheck.history.History;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Outcome;
-import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.CommitFiles;
 import io.tablelog.promisecheck.history.Request.FindBatch;
 import io.tablelog.promisecheck.history.Request.Read;
@@ -15,7 +13,6 @@ import io.tablelog.promisecheck.history.Request.ReadChanges;
 import io.tablelog.promisecheck.history.Request.ReadMode;
 import io.tablelog.promisecheck.history.Request.ReadSet;
 import io.tablelog.promisecheck.history.Request.Write;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +47,8 @@ final class ReadRules {
     } else if (call.request() instanceof Read read) {
       checkContent(call, read);
       checkFreshness(call, read);
-    } else if (call.request() instanceof ReadChanges feed) {
+    } else if (call.request() instanceof ReadChanges feed
+        && call.response().redactedFeed().isEmpty()) {
       checkChangeFeed(call, feed);
     } else if (call.request() instanceof FindBatch lookup) {
       long expectedVersion = model.findEntry(lookup.batch()).map(LogEntry::version).orElse(0L);
@@ -141,19 +139,10 @@ final class ReadRules {
   }
 
   private void checkChangeFeed(Call call, ReadChanges feed) {
-    List<LogEntry> expected = new ArrayList<>();
-    for (Version version : model.getVersions(feed.afterVersion(), feed.throughVersion())) {
-      LogEntry entry = version.entry();
-      List<FileRef> added = selectFiles(entry.added(), feed.partition());
-      List<FileRef> removed = selectFiles(entry.removed(), feed.partition());
-      if (feed.partition() == Request.ALL_PARTITIONS
-          || entry.kind() == LogEntry.Kind.CREATE
-          || entry.kind() == LogEntry.Kind.ALTER
-          || !added.isEmpty()
-          || !removed.isEmpty()) {
-        expected.add(new LogEntry(entry.version(), entry.kind(), entry.batch(), added, removed));
-      }
-    }
+    List<LogEntry> expected =
+        model.getVersions(feed.afterVersion(), feed.throughVersion()).stream()
+            .flatMap(version -> version.entry().selectPartition(feed.partition()).stream())
+            .toList();
     Digest expectedDigest = LogEntry.computeFeedDigest(expected);
     violations.checkRule(
         Rule.CHANGE_FEED,
@@ -161,11 +150,5 @@ final class ReadRules {
         "The feed differs from the log",
         call,
         expectedDigest);
-  }
-
-  private static List<FileRef> selectFiles(List<FileRef> files, int partition) {
-    return files.stream()
-        .filter(file -> partition == Request.ALL_PARTITIONS || file.partition() == partition)
-        .toList();
   }
 }

@@ -108,7 +108,16 @@ final class ChildProcess implements AutoCloseable {
   }
 
   void sendSignal(String signalName) throws IOException, InterruptedException {
-    Process running = getProcess();
+    sendSignal(getProcess().toHandle(), signalName);
+  }
+
+  /** Returns the maintenance worker of a server, if it has one at this moment. */
+  List<ProcessHandle> listWorkers() {
+    return getProcess().children().toList();
+  }
+
+  static void sendSignal(ProcessHandle running, String signalName)
+      throws IOException, InterruptedException {
     if (running.isAlive()) {
       new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + running.pid()).start().waitFor();
     }

@@ -1,6 +1,7 @@
 package io.tablelog.promisecheck.fault;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import io.tablelog.cli.Main;
 import io.tablelog.cli.cluster.ClusterSettings;
@@ -36,7 +37,7 @@ public final class Deployment implements AutoCloseable {
   final List<TcpProxy> serverProxies = new ArrayList<>();
   final List<ChildProcess> clients = new ArrayList<>();
   final Path directory;
-  private final RunSettings settings;
+  final RunSettings settings;
   private final long originNanos = System.nanoTime();
   private final Thread shutdownHook = new Thread(this::killProcesses);
 
@@ -84,11 +85,9 @@ public final class Deployment implements AutoCloseable {
     }
     for (int index = 0; index < SERVER_COUNT; index++) {
       List<String> arguments =
-          List.of(
+          Lists.newArrayList(
               "server",
               "--no-warm-up",
-              // Every commit must be in a client's history, so the clients compact.
-              "--no-maintenance",
               "--warehouse=" + storage.getWarehouse(),
               "--port=" + endpoints.get(index).getPort(),
               "--http-port=" + endpoints.get(SERVER_COUNT + index).getPort(),
@@ -96,6 +95,7 @@ public final class Deployment implements AutoCloseable {
               "--advertised-address=" + getServerAddresses().get(index),
               "--retention=" + Workload.RETENTION.toMillis() + "ms",
               "--cleanup-interval=5s");
+      arguments.add(settings.erasure() ? "--worker-java-option=-Xmx512m" : "--no-maintenance");
       startChild(servers, "server-" + index, Main.class, startName -> arguments);
     }
     for (int index = 0; index < settings.clientCount(); index++) {
@@ -117,7 +117,9 @@ public final class Deployment implements AutoCloseable {
       client.awaitExit(ClientProcess.PROGRESS_TIMEOUT.plusMinutes(1));
     }
     for (ChildProcess server : servers) {
+      List<ProcessHandle> workers = server.listWorkers();
       server.endProcess(true);
+      workers.forEach(ProcessHandle::destroyForcibly);
     }
     return clients.stream().map(ChildProcess::getStartName).toList();
   }
@@ -132,7 +134,9 @@ public final class Deployment implements AutoCloseable {
     return exits;
   }
 
-  /** Clients 0 and 1 also clean. Of each three clients, one is direct and one never is. */
+  /**
+   * Clients 0 and 1 also clean and purge. Of each three clients, one is direct and one never is.
+   */
   private List<String> createClientArguments(int index, String startName, Path historyDirectory) {
     List<String> arguments =
         new ArrayList<>(
@@ -143,6 +147,7 @@ public final class Deployment implements AutoCloseable {
                 "--warehouse=" + storage.getWarehouse(),
                 "--direct-fallback=" + (index % 3 != 2),
                 "--cleaner=" + (index < 2),
+                "--purger=" + (index < 2 && settings.erasure()),
                 "--seed=" + Digest.computeDigest(List.of(settings.seed() + startName)).hash(),
                 "--origin-nanos=" + originNanos,
                 "--think-millis=" + settings.thinkMillis()));

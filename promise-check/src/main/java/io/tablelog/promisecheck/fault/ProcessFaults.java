@@ -34,7 +34,27 @@ final class ProcessFaults {
             (index, millis) ->
                 applyMode(
                     mode -> proxies.forEach(proxy -> proxy.setMode(mode)), Mode.RESET, millis)));
+    if (deployment.settings.erasure()) {
+      faults.addAll(createWorkerFaults(servers));
+    }
     return faults;
+  }
+
+  private static List<Fault> createWorkerFaults(List<ChildProcess> servers) {
+    return List.of(
+        new Fault(
+            "worker: SIGKILL",
+            (index, millis) ->
+                servers.get(index).listWorkers().forEach(ProcessHandle::destroyForcibly)),
+        new Fault(
+            "worker: SIGSTOP",
+            (index, millis) -> {
+              for (ProcessHandle worker : servers.get(index).listWorkers()) {
+                ChildProcess.sendSignal(worker, "STOP");
+                Thread.sleep(2 * millis);
+                ChildProcess.sendSignal(worker, "CONT");
+              }
+            }));
   }
 
   private static List<Fault> createCommonFaults(String role, List<ChildProcess> processes) {

@@ -9,6 +9,12 @@ import java.time.Duration;
  * @param duration how long faults are injected, unless the first of each kind takes longer
  * @param thinkMillis the mean time between two appends of a client thread
  * @param profile the simulator's latency profile
+ * @param erasure whether maintenance workers and purges run, so that the log is redacted
  */
 public record RunSettings(
-    long seed, Duration duration, int clientCount, long thinkMillis, String profile) {}
+    long seed,
+    Duration duration,
+    int clientCount,
+    long thinkMillis,
+    String profile,
+    boolean erasure) {}

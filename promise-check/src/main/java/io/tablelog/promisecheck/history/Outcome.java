@@ -12,6 +12,7 @@ public enum Outcome {
   UNAVAILABLE,
   VERSION_UNAVAILABLE,
   FILE_MISSING,
+  INCOMPLETE_PURGE,
   /** An error that the manual does not allow for this workload. */
   UNEXPECTED_ERROR,
   /** The process was killed during the call. */

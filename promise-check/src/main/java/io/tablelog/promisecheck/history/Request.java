@@ -94,6 +94,7 @@ public sealed interface Request {
     COMPACT,
     CHECKPOINT,
     CLEANUP,
+    PURGE,
     VERIFY,
     /** The steps around a commit, such as uploads and scans; recorded only when they fail. */
     PREPARE

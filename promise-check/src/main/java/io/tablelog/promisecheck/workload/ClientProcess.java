@@ -55,6 +55,9 @@ public final class ClientProcess implements Callable<Integer> {
   @Option(names = "--cleaner", arity = "1")
   boolean cleaner;
 
+  @Option(names = "--purger", arity = "1")
+  boolean purger;
+
   @Option(names = "--seed")
   long seed;
 
@@ -99,7 +102,8 @@ public final class ClientProcess implements Callable<Integer> {
     ReadOperations reads = new ReadOperations(session, this::openCatalog);
     Random random = new Random(seed);
     List<Thread> threads = new ArrayList<>();
-    for (ThreadPlan plan : ThreadPlan.createPlans(files, jobs, reads, thinkMillis, cleaner)) {
+    for (ThreadPlan plan :
+        ThreadPlan.createPlans(files, jobs, reads, thinkMillis, cleaner, purger)) {
       Random threadRandom = new Random(random.nextLong());
       threads.add(new Thread(() -> runThread(session, plan, threadRandom)));
     }

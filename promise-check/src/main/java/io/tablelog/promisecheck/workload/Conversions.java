@@ -1,6 +1,8 @@
 package io.tablelog.promisecheck.workload;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
@@ -8,6 +10,7 @@ import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.SourceIdMismatchException;
+import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.VersionExpiredException;
 import io.tablelog.client.VersionUnavailableException;
@@ -15,7 +18,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
-import io.tablelog.core.schema.Value;
+import io.tablelog.core.file.Partition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.promisecheck.history.Batch;
@@ -23,6 +26,7 @@ import io.tablelog.promisecheck.history.FileRef;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Outcome;
 import io.tablelog.promisecheck.history.Request;
+import io.tablelog.promisecheck.history.Request.ReadChanges;
 import io.tablelog.promisecheck.history.Response;
 import io.tablelog.promisecheck.history.Row;
 import io.tablelog.promisecheck.history.RowRange;
@@ -57,9 +61,11 @@ public final class Conversions {
   }
 
   static FileRef toFileRef(DataFile file) {
-    Value partition = Objects.requireNonNull(file.getPartition().getValue(0));
+    Partition partition = file.getPartition();
     return new FileRef(
-        Math.toIntExact(partition.toLong()),
+        partition.equals(Partition.EMPTY)
+            ? FileRef.ERASED_PARTITION
+            : Math.toIntExact(Objects.requireNonNull(partition.getValue(0)).toLong()),
         file.getPhysicalPath(),
         file.findDeletionVector().map(DeletionVector::path).orElse(""),
         file.getDeletedRowCount());
@@ -84,6 +90,18 @@ public final class Conversions {
   static Predicate toPredicate(RowRange range) {
     return Predicates.and(
         toPredicate(range.partition()), Predicates.between("id", range.minId(), range.maxId()));
+  }
+
+  /** Reads {@code feed} to its end. */
+  public static Response readFeed(Table table, ReadChanges feed) {
+    List<Change> changes =
+        ImmutableList.copyOf(
+            table.readChanges(
+                feed.afterVersion(), feed.throughVersion(), toPredicate(feed.partition())));
+    List<LogEntry> entries = toLogEntries(changes);
+    return Streams.findLast(changes.stream().filter(Change::isRedacted))
+        .map(change -> Response.createRedactedFeed(change.entry().version(), entries))
+        .orElseGet(() -> Response.createResult(0, LogEntry.computeFeedDigest(entries)));
   }
 
   static Response toResponse(Committed committed) {

@@ -1,7 +1,6 @@
 package io.tablelog.promisecheck.workload;
 
 import io.tablelog.client.Catalog;
-import io.tablelog.client.Change;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.ScanPlan;
 import io.tablelog.client.Snapshot;
@@ -9,7 +8,6 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Digest;
-import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.FindBatch;
 import io.tablelog.promisecheck.history.Request.Read;
@@ -54,15 +52,7 @@ record ReadOperations(Session session, Supplier<Catalog> catalogOpener) {
             Math.max(0, throughVersion - random.nextInt(60)),
             throughVersion,
             choosePartition(random));
-    return session.recordCall(
-        feed,
-        () -> {
-          Iterable<Change> changes =
-              session.table.readChanges(
-                  feed.afterVersion(), throughVersion, Conversions.toPredicate(feed.partition()));
-          return Response.createResult(
-              0, LogEntry.computeFeedDigest(Conversions.toLogEntries(changes)));
-        });
+    return session.recordCall(feed, () -> Conversions.readFeed(session.table, feed));
   }
 
   Response findBatch(Random random) {

@@ -24,7 +24,8 @@ record ThreadPlan(long thinkMillis, List<Operation> operations) {
       JobOperations jobs,
       ReadOperations reads,
       long thinkMillis,
-      boolean cleaner) {
+      boolean cleaner,
+      boolean purger) {
     List<ThreadPlan> plans = new ArrayList<>();
     plans.addAll(
         Collections.nCopies(
@@ -65,6 +66,9 @@ record ThreadPlan(long thinkMillis, List<Operation> operations) {
             .addOperation(1, random -> jobs.verifyTable()));
     if (cleaner) {
       plans.add(new ThreadPlan(500).addOperation(1, jobs::runCleanup));
+    }
+    if (purger) {
+      plans.add(new ThreadPlan(1000).addOperation(1, random -> jobs.purgeTable()));
     }
     return plans;
   }

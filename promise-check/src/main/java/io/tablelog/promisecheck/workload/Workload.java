@@ -14,12 +14,13 @@ public final class Workload {
   public static final TableDefinition DEFINITION =
       TableDefinition.parseText("part int, id bigint, val bigint", "part");
   public static final Duration RETENTION = Duration.ofSeconds(3);
+  public static final Duration ERASURE_DEADLINE = Duration.ofSeconds(8);
   public static final Duration LEASE_TIMEOUT = Duration.ofSeconds(6);
   public static final CleanupOptions CLEANUP_OPTIONS =
       CleanupOptions.DEFAULT.withRetention(RETENTION);
 
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  static final int PARTITION_COUNT = 8;
+  public static final int PARTITION_COUNT = 8;
   static final int ID_COUNT = 100;
 
   private Workload() {}
