@@ -214,8 +214,8 @@ public final class MaintenanceWorker implements AutoCloseable {
     return new TableMaintenance(catalog, name, this::createCompactor);
   }
 
-  private Compactor createCompactor(Table table) {
-    CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.DUE);
+  private Compactor createCompactor(Table table, CompactionScope scope) {
+    CompactionOptions options = CompactionOptions.DEFAULT.withScope(scope);
     Compactor compactor = new Compactor(table, fileStores, options, copier, ProgressListener.NONE);
     compactor.setInterval(settings.interval());
     return compactor;

@@ -9,14 +9,15 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.compaction.CompactionBacklog;
 import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class TableMaintenance {
   private final Catalog catalog;
   private final String name;
-  private final Function<Table, Compactor> createCompactor;
+  private final BiFunction<Table, CompactionScope, Compactor> createCompactor;
   private final AtomicLong removedFileCount = new AtomicLong();
   private final AtomicLong addedFileCount = new AtomicLong();
   private final AtomicLong addedByteCount = new AtomicLong();
@@ -39,9 +40,10 @@ final class TableMaintenance {
   private @Nullable LoadedTable loaded;
   private long version;
 
-  private record LoadedTable(Table table, Compactor compactor) {}
+  private record LoadedTable(Table table, CompactionScope scope, Compactor compactor) {}
 
-  TableMaintenance(Catalog catalog, String name, Function<Table, Compactor> createCompactor) {
+  TableMaintenance(
+      Catalog catalog, String name, BiFunction<Table, CompactionScope, Compactor> createCompactor) {
     this.catalog = catalog;
     this.name = name;
     this.createCompactor = createCompactor;
@@ -115,31 +117,36 @@ final class TableMaintenance {
         current.purgeDeadline().map(Instant::toEpochMilli).orElse(null));
   }
 
-  /** Runs {@code action}, unless there is no table or it has turned maintenance off. */
+  /** Runs {@code action}, unless there is no table. */
   private void runCompactor(Consumer<Compactor> action) {
     try {
-      if (loaded == null) {
-        Table table = catalog.loadTable(name);
-        loaded = new LoadedTable(table, createCompactor.apply(table));
-      }
-      LoadedTable current = loaded;
-      Snapshot head = current.table().getSnapshot();
-      hasFoundTable = true;
-      if (head.getVersion() != version) {
-        version = head.getVersion();
-        changedNanos = System.nanoTime();
-      }
-      if (TableProperties.allowsMaintenance(head.getDefinition())) {
-        action.accept(current.compactor());
-        return;
-      }
+      action.accept(loadCompactor());
     } catch (IncompleteCompactionException e) {
       recordResult(e.getResult());
       throw e;
     } catch (TableNotFoundException | TableDroppedException e) {
       loaded = null;
+      backlog = CompactionBacklog.EMPTY;
     }
-    backlog = CompactionBacklog.EMPTY;
+  }
+
+  /** A table that has turned maintenance off still has an erasure deadline. */
+  private Compactor loadCompactor() {
+    Table table = loaded == null ? catalog.loadTable(name) : loaded.table();
+    Snapshot head = table.getSnapshot();
+    hasFoundTable = true;
+    if (head.getVersion() != version) {
+      version = head.getVersion();
+      changedNanos = System.nanoTime();
+    }
+    CompactionScope scope =
+        TableProperties.allowsMaintenance(head.getDefinition())
+            ? CompactionScope.DUE
+            : CompactionScope.DUE_PURGES;
+    if (loaded == null || loaded.scope() != scope) {
+      loaded = new LoadedTable(table, scope, createCompactor.apply(table, scope));
+    }
+    return loaded.compactor();
   }
 
   private void recordResult(CompactionResult result) {

@@ -67,6 +67,21 @@ class MaintenanceWorkerTest extends WarehouseTest {
   }
 
   @Test
+  void purgesButDoesNotCompactWithMaintenanceOff() {
+    table.alterTable(SchemaChange.setProperty("maintenance", "false"));
+    appendFiles(0, 3, 100);
+    deleteRow(7);
+
+    MaintenanceStatus early = runOnce(Duration.ofDays(13));
+    assertThat(early.removedFileCount()).isZero();
+    assertThat(early.purgeByteCount()).isPositive();
+
+    assertThat(runOnce(Duration.ofDays(20)).removedFileCount()).isOne();
+    assertThat(table.getSnapshot().getDeletedRowCount()).isZero();
+    assertExpectedRows();
+  }
+
+  @Test
   void compactsThePartitionOfAnUnreadableFile() throws Exception {
     appendFiles(0, 25, 1);
     DataFile damaged = listFiles(0).get(11);

@@ -30,7 +30,7 @@ public final class TableProperties {
   /** The approximate size of the files that compaction writes, such as "256MiB". */
   public static final String TARGET_FILE_SIZE = "target-file-size";
 
-  /** With the value "false", no worker rewrites the table's files. */
+  /** With the value "false", workers rewrite files only to meet the erasure deadline. */
   public static final String MAINTENANCE = "maintenance";
 
   /** The limit on {@link #TARGET_FILE_SIZE}. */
@@ -54,7 +54,7 @@ public final class TableProperties {
     return !"false".equals(definition.getProperties().get(DELETION_VECTORS));
   }
 
-  /** Returns whether workers compact and purge the table's files. */
+  /** Returns whether workers compact the table's files. */
   public static boolean allowsMaintenance(TableDefinition definition) {
     return !"false".equals(definition.getProperties().get(MAINTENANCE));
   }

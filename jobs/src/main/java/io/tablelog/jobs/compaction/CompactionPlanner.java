@@ -55,7 +55,7 @@ record CompactionPlanner(
         switch (options.scope()) {
           case DUE -> planCompactions(remaining, !idleTime.isAfter(now));
           case SMALL_FILES -> planCompactions(remaining, true);
-          case DELETED_ROWS -> List.of();
+          case DUE_PURGES, DELETED_ROWS -> List.of();
           case ALL -> createGroups(packFiles(remaining));
         };
     compactions.forEach(group -> group.files().forEach(remaining::remove));
@@ -169,7 +169,7 @@ record CompactionPlanner(
 
   private List<FileGroup> createGroups(List<List<DataFile>> runs) {
     int sortedRunCount =
-        options.scope() == CompactionScope.DUE
+        options.scope() == CompactionScope.DUE || options.scope() == CompactionScope.DUE_PURGES
             ? SORTED_OUTPUTS_PER_DUE_GROUP
             : SORTED_OUTPUTS_PER_GROUP;
     long maxByteCount =

@@ -9,6 +9,8 @@ public enum CompactionScope {
   DUE,
   /** Like {@link #DUE}, but also combines small files whose tier is not full. */
   SMALL_FILES,
+  /** The files whose purge is due for the erasure deadline, and no other. */
+  DUE_PURGES,
   /** Every file that has a deleted row, and no other. */
   DELETED_ROWS,
   /** Every file. */
