@@ -112,19 +112,19 @@ public final class Cleaner {
       retention =
           expiry
               .thenCompose(expired -> advanceRetention(state, policy, expired))
-              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry));
+              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry, policy));
     } else {
       // The garbage that is ready does not wait for the lease grace.
       retention =
           advanceRetention(state, policy, List.of())
-              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry))
+              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry, policy))
               .thenCombine(expiry, (first, expired) -> first)
               .thenCompose(
                   first ->
                       expiry.join().isEmpty()
                           ? completedFuture(first)
                           : advanceRetentionAtHead()
-                              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry)));
+                              .thenCompose(snapshot -> deleteGarbage(snapshot, expiry, policy)));
     }
     return retention.thenCompose(
         retained -> {
@@ -184,7 +184,7 @@ public final class Cleaner {
    * expiry} waits, later sweeps of versions delete what expires meanwhile.
    */
   private CompletableFuture<Retention> deleteGarbage(
-      CleanupSnapshot snapshot, CompletableFuture<?> expiry) {
+      CleanupSnapshot snapshot, CompletableFuture<?> expiry, RetentionPolicy policy) {
     CompletableFuture<Void> leaseSweep = new ClosedLeaseSweep(context, snapshot).sweepLeases();
     CompletableFuture<Void> leaseWork = CompletableFuture.allOf(leaseSweep, expiry);
     AtomicReference<VersionSweep> last = new AtomicReference<>();
@@ -193,7 +193,9 @@ public final class Cleaner {
         .thenCompose(unused -> Futures.repeatStep(() -> repeatVersionSweep(leaseWork, last)))
         .runAfterBoth(leaseSweep, () -> {})
         .thenCompose(unused -> new ExportSweep(context, snapshot).sweepExports())
-        .thenCompose(unused -> finishSweep(requireNonNull(last.get())));
+        .thenCompose(
+            unused ->
+                finishSweep(requireNonNull(last.get()), policy.schedule().getFullSweepInterval()));
   }
 
   /** Yields false without a sweep if {@code leaseWork} ends within the interval. */
@@ -224,15 +226,19 @@ public final class Cleaner {
         .thenApply(unused -> new VersionSweep(snapshot.retention(), fullSweep));
   }
 
-  private CompletableFuture<Retention> finishSweep(VersionSweep sweep) {
+  private CompletableFuture<Retention> finishSweep(VersionSweep sweep, Duration fullSweepInterval) {
     CompletableFuture<Void> fullSweep = completedFuture(null);
     if (context.options().fullSweep()) {
       fullSweep = sweep.fullSweep().sweepAll();
     } else if (!sweep.retention().equals(initialRetention)) {
-      fullSweep = sweep.fullSweep().sweepIfDue().thenCompose(unused -> context.sweepInbox());
+      fullSweep =
+          sweep
+              .fullSweep()
+              .sweepIfDue(fullSweepInterval)
+              .thenCompose(unused -> context.sweepInbox());
     } else if (engine.getLog().getBaseline().hasManifest()) {
       // A late upload, or an object that a sweep kept by chance, must leave an idle table too.
-      fullSweep = sweep.fullSweep().sweepIfDue();
+      fullSweep = sweep.fullSweep().sweepIfDue(fullSweepInterval);
     }
     return fullSweep.thenApply(unused -> sweep.retention());
   }

@@ -1,5 +1,6 @@
 package io.tablelog.core.cleanup;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.storage.ObjectStore;
@@ -16,6 +17,7 @@ public record ErasureSchedule(Duration deadline, Duration retention) {
 
   private static final int PURGE_SHARE_COUNT = 20;
   private static final int ROUNDS_PER_SHARE = 2;
+  private static final int SHARES_PER_FULL_SWEEP = 7;
 
   /** Keeps a deadline that the retention makes unreachable from causing continuous rewrites. */
   private static final int FALLBACK_MARGIN_DIVISOR = 10;
@@ -49,6 +51,11 @@ public record ErasureSchedule(Duration deadline, Duration retention) {
   /** Returns the minimum time between two baselines, and between two full checkpoints. */
   Duration getRoundInterval() {
     return getShare().dividedBy(ROUNDS_PER_SHARE);
+  }
+
+  /** Returns the time between the full sweeps that delete the late writes of paused processes. */
+  Duration getFullSweepInterval() {
+    return Comparators.min(getShare(), Duration.ofDays(1)).multipliedBy(SHARES_PER_FULL_SWEEP);
   }
 
   private Duration getShare() {

@@ -24,8 +24,6 @@ final class FullSweep {
   /** Written at the end of each full sweep, with the summary of its {@link MetadataSweep}. */
   private static final String MARKER_KEY = "cleanup_sweep";
 
-  private static final Duration INTERVAL = Duration.ofDays(7);
-
   private final CleanupContext context;
   private final CleanupSnapshot snapshot;
   private final ObjectStore store;
@@ -54,9 +52,9 @@ final class FullSweep {
         : readLastSweepTime().thenCompose(lastSweepTime -> sweepTable(version, lastSweepTime));
   }
 
-  /** Sweeps if a whole interval has passed since the last full sweep or the table's creation. */
-  CompletableFuture<Void> sweepIfDue() {
-    Instant dueBefore = context.scheduler().getWallTime().minus(INTERVAL);
+  /** Sweeps if {@code interval} has passed since the last full sweep or the table's creation. */
+  CompletableFuture<Void> sweepIfDue(Duration interval) {
+    Instant dueBefore = context.scheduler().getWallTime().minus(interval);
     return readLastSweepTime()
         .thenCompose(last -> last.isBefore(dueBefore) ? sweepThrough(0) : completedFuture(null));
   }
