@@ -67,6 +67,17 @@ class PurgeCommandTest {
   }
 
   @Test
+  void marksRedactedChanges() {
+    assertThat(runner.runJson("changes", "t", "--from=1").findValues("redacted")).isEmpty();
+
+    runner.runText("purge", "t", "--retention=0s");
+
+    assertThat(runner.runJson("changes", "t", "--from=1").get(0).get("redacted").asBoolean())
+        .isTrue();
+    assertThat(runner.runText("log", "show", "t", "2")).contains("added (redacted)");
+  }
+
+  @Test
   void erasesADroppedTable() throws IOException {
     runner.runText("drop", "t");
     runner.runText("purge", "t", "--retention=0s");

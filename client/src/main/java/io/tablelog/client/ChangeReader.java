@@ -78,7 +78,17 @@ final class ChangeReader {
         entries.size() == page.getEntriesCount()
             ? page.getThroughVersion()
             : entries.get(entries.size() - 1).getEntry().getVersion();
-    return Futures.mapConcurrently(entries, LOAD_CONCURRENCY, entry -> loadChange(entry, predicate))
+    // RedactedChanges filters the entries up to the baseline, once they all have one form.
+    long baselineVersion = page.getBaseline().getVersion();
+    return Futures.mapConcurrently(
+            entries,
+            LOAD_CONCURRENCY,
+            entry ->
+                loadChange(
+                    entry,
+                    entry.getEntry().getVersion() > baselineVersion
+                        ? predicate
+                        : BoundPredicate.ALWAYS_TRUE))
         .thenCompose(
             changes ->
                 page.hasBaseline()
@@ -179,7 +189,8 @@ final class ChangeReader {
     if (entries.isEmpty()) {
       throw session.createDroppedException();
     }
-    return ChangesResponse.newBuilder()
+    return page.toBuilder()
+        .clearEntries()
         .addAllEntries(entries)
         .setThroughVersion(entries.get(entries.size() - 1).getEntry().getVersion())
         .build();

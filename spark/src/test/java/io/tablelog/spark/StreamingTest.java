@@ -3,12 +3,15 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.core.cleanup.CleanupOptions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.streaming.StreamingQueryException;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,32 @@ class StreamingTest extends StreamFixture {
     runSql("DROP TABLE input", "CREATE TABLE input AS SELECT 6L AS id, 'a' AS p");
     assertThatThrownBy(() -> copyStream(Map.of()))
         .hasMessageContaining("dropped and created again");
+  }
+
+  @Test
+  void readsRedactedCommitsUnlessTheirFilesAreErased() throws Exception {
+    Map<String, String> options =
+        Map.of("starting-version", "latest", "skip-change-commits", "true");
+    CleanupOptions erasure =
+        CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true);
+    copyStream(options);
+    runSql("INSERT INTO input VALUES (4, 'd')", "DELETE FROM input WHERE p = 'a'");
+    catalog.loadTable("input").runCleanup(erasure);
+
+    copyStream(options);
+    assertThat(queryRows("SELECT id FROM output WHERE p = 'd'")).containsExactly("4");
+
+    // This projection opens no file, so only the log can reveal that partition "a" is gone.
+    Dataset<Row> partitions =
+        spark
+            .readStream()
+            .options(options)
+            .option("starting-version", "2")
+            .table("input")
+            .selectExpr("0L AS id", "p");
+    assertThatThrownBy(() -> runStream(partitions, "output", "replay", Map.of()))
+        .isInstanceOf(StreamingQueryException.class);
+    assertOutput("4");
   }
 
   @Test

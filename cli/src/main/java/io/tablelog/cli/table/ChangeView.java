@@ -1,5 +1,6 @@
 package io.tablelog.cli.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tablelog.client.Change;
 import io.tablelog.client.Table;
@@ -8,9 +9,16 @@ import io.tablelog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A commit with the files that it added and removed. */
+/**
+ * A commit with the files that it added and removed.
+ *
+ * @param redacted see {@link Change#isRedacted}
+ */
 record ChangeView(
-    @JsonUnwrapped CommitView commit, List<FileView> addedFiles, List<FileView> removedFiles) {
+    @JsonUnwrapped CommitView commit,
+    List<FileView> addedFiles,
+    List<FileView> removedFiles,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean redacted) {
   static final List<String> HEADER =
       prependCells(List.of("version", "operation", "change"), FileView.HEADER);
 
@@ -18,7 +26,8 @@ record ChangeView(
     return new ChangeView(
         CommitView.describeEntry(change.entry()),
         describeFiles(table, change.addedFiles()),
-        describeFiles(table, change.removedFiles()));
+        describeFiles(table, change.removedFiles()),
+        change.isRedacted());
   }
 
   /** Returns one row for each file. */
@@ -30,7 +39,9 @@ record ChangeView(
   }
 
   private List<Object> toRow(String change, FileView file) {
-    return prependCells(List.of(commit.version(), commit.operation(), change), file.toCells());
+    return prependCells(
+        List.of(commit.version(), commit.operation(), redacted ? change + " (redacted)" : change),
+        file.toCells());
   }
 
   private static List<FileView> describeFiles(Table table, List<DataFile> files) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one page of entries from the log. Entries stay readable after retention, but those up to
- * the baseline are redacted.
+ * the baseline are redacted. Those are not filtered: a file whose addition is already redacted
+ * matches any predicate, and its removal might not.
  */
 final class ChangePage {
   private static final int FULL_BYTE_COUNT = 2 << 20;
@@ -32,10 +33,12 @@ final class ChangePage {
   private final ChangesRequest request;
   private final @Nullable BoundPredicate predicate;
   private final ChangesResponse.Builder response = ChangesResponse.newBuilder();
+  private final long baselineVersion;
   private int byteCount;
   private long lastRedactedSequence;
 
-  private ChangePage(ChangesRequest request) {
+  private ChangePage(ChangesRequest request, long baselineVersion) {
+    this.baselineVersion = baselineVersion;
     this.request = request;
     this.predicate =
         request.hasPredicate() ? BoundPredicate.fromProto(request.getPredicate()) : null;
@@ -53,7 +56,7 @@ final class ChangePage {
           "The versions after %d through %d are not a range within the log, which ends at version %d"
               .formatted(afterVersion, throughVersion, head.getVersion()));
     }
-    ChangePage page = new ChangePage(request);
+    ChangePage page = new ChangePage(request, log.getBaseline().getVersion());
     if (afterVersion == throughVersion) {
       return completedFuture(page.response.build());
     }
@@ -74,7 +77,18 @@ final class ChangePage {
                 page.lastRedactedSequence > log.getBaseline().getSequence()
                     ? LogSearch.findHead(log, head.getSequence(), 1)
                     : completedFuture(head.getSequence()))
-        .thenApply(unused -> page.buildResponse(log.getBaseline()));
+        .thenApply(unused -> log.getBaseline())
+        .thenCompose(
+            baseline ->
+                page.hasFilteredEntriesOf(baseline)
+                    ? readPage(request, head, log)
+                    : completedFuture(page.buildResponse(baseline)));
+  }
+
+  private boolean hasFilteredEntriesOf(Baseline baseline) {
+    return predicate != null
+        && Math.min(baseline.getVersion(), response.getThroughVersion())
+            > Math.max(baselineVersion, request.getAfterVersion());
   }
 
   private ChangesResponse buildResponse(Baseline baseline) {
@@ -98,7 +112,9 @@ final class ChangePage {
     for (Entry entry : file.getEntries()) {
       if (entry.getVersion() > request.getAfterVersion() && !isComplete()) {
         Entry selected =
-            predicate != null && entry.hasData() ? filterEntry(entry, predicate) : entry;
+            predicate != null && entry.hasData() && entry.getVersion() > baselineVersion
+                ? filterEntry(entry, predicate)
+                : entry;
         if (selected != null) {
           byteCount += selected.getSerializedSize();
           response.addEntries(
