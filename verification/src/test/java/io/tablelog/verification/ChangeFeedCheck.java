@@ -1,20 +1,44 @@
 package io.tablelog.verification;
 
+import io.tablelog.client.AsyncTable;
 import io.tablelog.client.Change;
 import io.tablelog.client.VersionPage;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileRedaction;
-import io.tablelog.verification.ReferenceModel.FileRows;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.verification.ReferenceModel.Version;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Checks that a page of the change feed leads from one version's matching files to another's. */
-record ChangeFeedCheck(Cluster cluster, RowFilter filter, long afterVersion) {
-  void checkPage(VersionPage<Change> page) {
-    Set<DataFile> files = selectFiles(cluster.model.getVersion(afterVersion));
-    Set<DataFile> redactedFiles = new TreeSet<>();
+/** Checks that each page of a change feed leads from one version's matching files to another's. */
+final class ChangeFeedCheck {
+  private final Cluster cluster;
+  private final AsyncTable table;
+  private final RowFilter filter;
+  private final Set<DataFile> files;
+  private final Set<DataFile> redactedFiles = new TreeSet<>();
+  private long afterVersion;
+
+  ChangeFeedCheck(Cluster cluster, AsyncTable table, RowFilter filter, long afterVersion) {
+    this.cluster = cluster;
+    this.table = table;
+    this.filter = filter;
+    this.afterVersion = afterVersion;
+    files = selectFiles(cluster.model.getVersion(afterVersion));
+  }
+
+  CompletableFuture<Void> readThrough(long version) {
+    return Futures.repeatStep(
+        () ->
+            table
+                .readChanges(afterVersion, version, filter.predicate())
+                .thenAccept(this::checkPage)
+                .thenApply(unused -> afterVersion < version));
+  }
+
+  private void checkPage(VersionPage<Change> page) {
     for (Change change : page.items()) {
       change.removedFiles().forEach(files::remove);
       if (change.isRedacted()) {
@@ -39,13 +63,15 @@ record ChangeFeedCheck(Cluster cluster, RowFilter filter, long afterVersion) {
     checkInvariant(
         selectFiles(last).stream().map(DataFile::getPhysicalPath).allMatch(paths::contains),
         "omits a file");
+    afterVersion = page.throughVersion();
   }
 
   private Set<DataFile> selectFiles(Version version) {
     return version.files().values().stream()
         .filter(
             live ->
-                filter.equals(RowFilter.ALL) || live.rows().stream().anyMatch(filter::matchesRow))
+                filter.equals(RowFilter.ALL)
+                    || live.rows().stream().map(TrackedRow::row).anyMatch(filter::matchesRow))
         .map(FileRows::file)
         .collect(Collectors.toCollection(TreeSet::new));
   }

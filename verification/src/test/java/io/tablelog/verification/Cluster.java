@@ -69,6 +69,9 @@ final class Cluster {
   int maxPendingCount = 16_384;
   Duration serverTaskCost = Duration.ZERO;
 
+  /** Otherwise a crash leaves its pending calls without an answer, as a power loss does. */
+  boolean resetsConnectionsOnCrash;
+
   Cluster(long seed) {
     loop = new EventLoop(seed);
     storage = new SimulatedStorage(loop);

@@ -46,6 +46,10 @@ final class ErasureModel {
     this.versions = versions;
   }
 
+  int getBaselineVersion() {
+    return baselineVersion;
+  }
+
   int countRedactions() {
     return redactedCount;
   }

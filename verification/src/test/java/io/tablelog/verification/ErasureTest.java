@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.Change;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.VersionExpiredException;
@@ -17,6 +18,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.testing.ObjectText;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +90,62 @@ class ErasureTest extends ScenarioTest {
     assertThat(listKeysWithSecret()).isNotEmpty();
 
     runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void reportsBothEndsOfAnErasedFileWhileOnlyItsAdditionIsRedacted() {
+    appendAndClose(SECRET);
+    long version = deleteRows(SECRET).version();
+    Cluster.Client cleaner = startClient();
+    var unused = cleaner.runCleanup(ERASURE, createLimits(/* objectCount= */ 1));
+    loop.runUntil(() -> model.erasure.countRedactions() > 0, Duration.ofMinutes(1));
+    cleaner.node().crashNode();
+
+    loop.awaitResult(
+        new ChangeFeedCheck(cluster, openTable().table, RowFilter.matchTag("a"), 1)
+            .readThrough(version));
+  }
+
+  @Test
+  void marksTheRedactedChangesBeforeADrop() {
+    CheckedTable reader = openTable();
+    appendAndClose(SECRET);
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    createTable();
+    runCleanup(ERASURE);
+
+    assertThat(loop.awaitResult(reader.table.readChanges(1, 3, RowFilter.ALL.predicate())).items())
+        .singleElement()
+        .matches(Change::isRedacted);
+  }
+
+  @Test
+  void deletesLateWritesWithinAShortDeadline() {
+    loop.awaitResult(
+        openTable()
+            .table
+            .alterTable(
+                List.of(
+                    SchemaChange.setProperty(TableProperties.RETENTION, "1h"),
+                    SchemaChange.setProperty(TableProperties.ERASURE_DEADLINE, "24h"))));
+    DataFile file = appendAndClose(SECRET);
+    deleteRows(SECRET);
+
+    for (int hour = 1; hour <= 24; hour++) {
+      loop.advanceTime(Duration.ofHours(1));
+      runCleanup(CleanupOptions.DEFAULT);
+      if (hour == 15) {
+        for (String key : List.of(file.getPath(), "log/inbox/0")) {
+          storage
+              .objects
+              .putObject(StoredTable.PREFIX + key, SECRET.getBytes(StandardCharsets.UTF_8))
+              .join();
+        }
+        assertThat(listKeysWithSecret()).hasSize(2);
+      }
+    }
 
     assertThat(listKeysWithSecret()).isEmpty();
   }

@@ -6,11 +6,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
-import io.tablelog.client.Change;
 import io.tablelog.client.ScanPlan;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.PrimitiveType;
@@ -20,8 +17,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -270,7 +265,6 @@ final class Operations {
     return table.checkCommit(batch, null, false, () -> table.table.restoreVersion(version, batch));
   }
 
-  /** Checks that a page of the change feed leads from one version's files to another's. */
   private CompletableFuture<?> readChanges() {
     long afterVersion = drawVersion();
     return table
@@ -278,35 +272,12 @@ final class Operations {
         .getSnapshot(Duration.ZERO)
         .thenCompose(
             head ->
-                table.table.readChanges(afterVersion, head.getVersion(), Predicates.alwaysTrue()))
-        .thenAccept(
-            page -> {
-              Set<DataFile> files = new TreeSet<>();
-              cluster
-                  .model
-                  .getVersion(afterVersion)
-                  .files()
-                  .values()
-                  .forEach(live -> files.add(live.file()));
-              for (Change change : page.items()) {
-                change.removedFiles().forEach(files::remove);
-                if (change.isRedacted()) {
-                  Set<DataFile> removed = new TreeSet<>(change.removedFiles());
-                  files.removeIf(file -> removed.contains(FileRedaction.redactFile(file)));
-                }
-                files.addAll(change.addedFiles());
-              }
-              ReferenceModel.Version last = cluster.model.getVersion(page.throughVersion());
-              loop.checkInvariant(
-                  files.size() == last.files().size()
-                      && files.stream()
-                          .allMatch(
-                              file ->
-                                  last.hasFile(file)
-                                      || cluster.model.erasure.isErasedFileOf(last, file)),
-                  "P2: the change feed differs from the versions",
-                  afterVersion);
-            });
+                Futures.mapConcurrently(
+                    List.of(RowFilter.ALL, drawFilter()),
+                    2,
+                    filter ->
+                        new ChangeFeedCheck(cluster, table.table, filter, afterVersion)
+                            .readThrough(head.getVersion())));
   }
 
   private void checkNumbering() {

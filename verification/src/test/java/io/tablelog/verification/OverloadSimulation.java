@@ -26,9 +26,10 @@ final class OverloadSimulation {
   final Cluster cluster;
   private final EventLoop loop;
 
-  OverloadSimulation(long seed) {
+  OverloadSimulation(long seed, boolean resetsConnections) {
     cluster = Benchmarks.createCluster(seed, 0);
     loop = cluster.loop;
+    cluster.resetsConnectionsOnCrash = resetsConnections;
     cluster.serverTaskCost = TASK_COST;
     cluster.maxPendingCount = MAX_PENDING_COUNT;
   }
@@ -69,14 +70,21 @@ final class OverloadSimulation {
     writers.startAppends(interval, interval);
     loop.advanceTime(OVERLOAD_TIME);
     writers.stopAppends();
-    loop.advanceTime(downtime.plus(SETTLING_TIME));
+    // Clients take seconds to notice a silent crash, so then only the average rate counts.
+    Duration settlingTime =
+        restartsServers && !cluster.resetsConnectionsOnCrash
+            ? Duration.ofNanos(
+                (long) (OVERLOAD_TIME.toNanos() * (loadFactor / MIN_THROUGHPUT_RATIO - 1)))
+            : SETTLING_TIME;
+    long settledNanos = loop.getNanoTime() + downtime.plus(settlingTime).toNanos();
     BooleanSupplier isBehind =
         () ->
-            sample.results.size()
-                < MIN_THROUGHPUT_RATIO
-                    * CAPACITY_PER_SECOND
-                    * (loop.getNanoTime() - startNanos - downtime.toNanos())
-                    / 1e9;
+            loop.getNanoTime() > settledNanos
+                && sample.results.size()
+                    < MIN_THROUGHPUT_RATIO
+                        * CAPACITY_PER_SECOND
+                        * (loop.getNanoTime() - startNanos - downtime.toNanos())
+                        / 1e9;
     loop.runUntil(() -> sample.isFinished() || isBehind.getAsBoolean(), Duration.ofMinutes(5));
     String outcome =
         "%d of %d appends in %.1f s; serverCount=%d clientCount=%d downtime=%s"

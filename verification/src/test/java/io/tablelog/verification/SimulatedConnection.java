@@ -59,11 +59,13 @@ record SimulatedConnection(
         () ->
             response.completeExceptionally(
                 new ServiceException(Code.SERVER_UNAVAILABLE, "No answer from " + address));
-    // The connection to a crashed process is refused or reset at once.
+    // The connection to a crashed process is refused at once.
     Scheduler.Cancellable deadline =
         client.scheduleTask(node.isCrashed() ? MAX_LATENCY : DEADLINE, failCall);
     Runnable resetConnection = () -> client.scheduleTask(MAX_LATENCY, failCall);
-    node.crashListeners.add(resetConnection);
+    if (cluster.resetsConnectionsOnCrash) {
+      node.crashListeners.add(resetConnection);
+    }
     context.addCancellationListener(
         () -> response.completeExceptionally(ServiceException.createCancellation()));
     Function<Permit, CompletableFuture<T>> receiveCall =

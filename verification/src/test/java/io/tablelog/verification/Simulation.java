@@ -42,6 +42,7 @@ final class Simulation {
   Simulation(long seed) {
     cluster = new Cluster(seed);
     loop = cluster.loop;
+    cluster.resetsConnectionsOnCrash = seed % 2 == 0;
     settings = SimulationSettings.drawSettings(loop);
     faults = new FaultInjector(this);
     triggerJitter = Duration.ofMillis(loop.drawElement(List.of(20, 300)));

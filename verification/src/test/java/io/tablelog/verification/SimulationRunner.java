@@ -60,7 +60,9 @@ public final class SimulationRunner {
 
   private static Cluster runSeed(long seed, Multiset<String> statistics) {
     if (Boolean.getBoolean("simulation.overload")) {
-      return new OverloadSimulation(seed).runSimulation().cluster;
+      return new OverloadSimulation(seed, /* resetsConnections= */ seed % 2 == 0)
+          .runSimulation()
+          .cluster;
     }
     Simulation simulation = new Simulation(seed).runSimulation();
     statistics.addAll(simulation.statistics);

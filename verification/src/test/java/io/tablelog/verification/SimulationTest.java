@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +46,11 @@ class SimulationTest {
 
   @Test
   void keepsItsThroughputUnderOverload() {
-    LongStream.range(0, 8).parallel().forEach(seed -> new OverloadSimulation(seed).runSimulation());
+    for (boolean resetsConnections : List.of(false, true)) {
+      LongStream.range(0, 8)
+          .parallel()
+          .forEach(seed -> new OverloadSimulation(seed, resetsConnections).runSimulation());
+    }
   }
 
   @Test
