@@ -170,6 +170,20 @@ final class IcebergCatalogTest extends ServerFixture {
   }
 
   @Test
+  void refusesAMalformedStaleness() {
+    HttpRequest.Builder load = HttpRequest.newBuilder(server.getHttpUri().resolve(TABLE_PATH));
+
+    assertThat(List.of("60s", "soon"))
+        .extracting(
+            value ->
+                sendRequest(
+                        HttpClient.newHttpClient(),
+                        load.setHeader("X-Tablelog-Max-Staleness", value))
+                    .statusCode())
+        .containsExactly(200, 400);
+  }
+
+  @Test
   void reportsTheErrorsOfAWritableCatalogFirst() {
     org.apache.iceberg.catalog.Catalog reader = openReader(server, "client");
     SupportsNamespaces namespaces = (SupportsNamespaces) reader;

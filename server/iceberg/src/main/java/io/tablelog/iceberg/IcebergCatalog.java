@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /** One server's tables as Iceberg tables, in each Iceberg format. Thread-safe. */
 public final class IcebergCatalog implements AutoCloseable {
   /** How often a server calls {@link #updateExports}. */
-  public static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
+  public static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
 
   /** Servers keep a shared export current for this long after the table's last load. */
   private static final Duration MAX_UNUSED_TIME = Duration.ofDays(7);
@@ -62,13 +62,13 @@ public final class IcebergCatalog implements AutoCloseable {
    * never sees an older version after a newer one, whichever servers it asks.
    */
   public CompletableFuture<LoadResponse> loadTable(
-      TableReference reference, int icebergFormat, RequestContext context) {
+      TableReference reference, int icebergFormat, Duration maxStaleness, RequestContext context) {
     ExportedTable table = new ExportedTable(resources, reference.table(), icebergFormat);
     TableEngine engine = resources.pool().getEngine(reference.table());
     if (reference.selector().isEmpty()) {
       return engine
           .confirmHead()
-          .thenCompose(head -> getExporter(table, head).loadHead(head, context));
+          .thenCompose(head -> getExporter(table, head).loadHead(head, maxStaleness, context));
     }
     return engine
         .readSnapshot(reference.selector().get(), context)

@@ -150,8 +150,13 @@ abstract class CatalogFixture {
   }
 
   CompletableFuture<BaseTable> startLoad(IcebergCatalog catalog, String name, int icebergFormat) {
+    return startLoad(catalog, name, icebergFormat, Duration.ZERO);
+  }
+
+  CompletableFuture<BaseTable> startLoad(
+      IcebergCatalog catalog, String name, int icebergFormat, Duration maxStaleness) {
     return catalog
-        .loadTable(TableReference.parseName(name), icebergFormat, RequestContext.NONE)
+        .loadTable(TableReference.parseName(name), icebergFormat, maxStaleness, RequestContext.NONE)
         .thenApply(response -> LoadTableResponseParser.fromJson(new String(response.json(), UTF_8)))
         .thenApply(
             response ->

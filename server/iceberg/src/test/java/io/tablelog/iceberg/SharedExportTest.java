@@ -119,7 +119,7 @@ final class SharedExportTest extends CatalogFixture {
   }
 
   @Test
-  void allServersReturnTheVersionBeforeALargeCommitUntilItIsPublished() {
+  void returnsTheVersionBeforeALargeCommitOnlyWithinTheRequestedStaleness() {
     appendFiles(0, 11, 100);
     loadTable(server);
     long version = appendFiles(0, 1, 1);
@@ -127,16 +127,20 @@ final class SharedExportTest extends CatalogFixture {
     writeGate = key -> key.endsWith(".parquet") ? conversion : completedFuture(null);
     deleteOneRowOfEachFile(Predicates.alwaysTrue());
     appendFiles(0, 1, 1);
+    CompletableFuture<BaseTable> defaultLoad = startLoad(server, TABLE, 2);
     List<CompletableFuture<BaseTable>> loads =
-        Stream.of(server, startServer()).map(catalog -> startLoad(catalog, TABLE, 2)).toList();
+        Stream.of(server, startServer())
+            .map(catalog -> startLoad(catalog, TABLE, 2, Duration.ofMinutes(5)))
+            .toList();
 
     assertThat(loads)
         .extracting(load -> load.join().currentSnapshot().snapshotId())
         .containsOnly(version);
 
     advanceClock(Duration.ofMinutes(6));
-    CompletableFuture<BaseTable> lateLoad = startLoad(server, TABLE, 2);
+    CompletableFuture<BaseTable> lateLoad = startLoad(server, TABLE, 2, Duration.ofMinutes(5));
     conversion.complete(null);
+    assertThat(planFiles(defaultLoad.join().newScan())).isEqualTo(listExpectedFiles());
     assertThat(planFiles(lateLoad.join().newScan())).isEqualTo(listExpectedFiles());
   }
 

@@ -11,6 +11,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.unit.Units;
 import io.tablelog.iceberg.IcebergCatalog;
 import io.tablelog.iceberg.TableReference;
 import io.tablelog.iceberg.metadata.CatalogNames;
@@ -20,6 +21,7 @@ import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
 import io.tablelog.server.request.RequestGate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +68,7 @@ public final class IcebergEndpoint {
   private static final Set<String> QUERY_PARAMETERS =
       Set.of("warehouse", "parent", "pageToken", "pageSize", "snapshots", "referenced-by");
 
+  private static final String MAX_STALENESS_HEADER = "X-Tablelog-Max-Staleness";
   private static final int LISTING_CONCURRENCY = 32;
   private static final HttpResponse NO_CONTENT = HttpResponse.ofText(204, "");
   private static final HttpResponse NOT_FOUND =
@@ -196,8 +199,10 @@ public final class IcebergEndpoint {
   }
 
   private CompletableFuture<HttpResponse> loadTable(HttpRequest request) {
+    String staleness = request.headers().get(MAX_STALENESS_HEADER);
+    Duration maxStaleness = staleness == null ? Duration.ZERO : Units.parseDuration(staleness);
     return catalog
-        .loadTable(getReference(request), icebergFormat, request.context())
+        .loadTable(getReference(request), icebergFormat, maxStaleness, request.context())
         .thenApply(response -> wrapJson(response.json()).withEtag(response.etag(), request));
   }
 

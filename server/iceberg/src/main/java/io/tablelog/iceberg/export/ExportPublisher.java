@@ -32,7 +32,7 @@ final class ExportPublisher {
   /** A publication that no load needs waits this many times as long as the last one took. */
   private static final int PAUSE_RATIO = 4;
 
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(80);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private final ExportedTable table;
@@ -81,6 +81,13 @@ final class ExportPublisher {
     return running;
   }
 
+  /**
+   * Returns whether a publication that has been due since {@code dueNanos} is this server's job.
+   */
+  boolean mayPublish(TableState head, long dueNanos) {
+    return registry.isPreferredPublisher(head) || table.hasElapsed(dueNanos, TAKEOVER_DELAY);
+  }
+
   private CompletableFuture<Void> startTask(Runnable task) {
     return CompletableFuture.runAsync(task, table.resources().threads().publications());
   }
@@ -96,8 +103,7 @@ final class ExportPublisher {
     isBehind = version < head.getVersion();
     if (!registry.isExpiring(head) && !(isBehind && isDue(base.orElseThrow(), head))) {
       notDueNanos = table.getNanoTime();
-    } else if (registry.isPreferredPublisher(head)
-        || table.hasElapsed(notDueNanos, TAKEOVER_DELAY)) {
+    } else if (mayPublish(head, notDueNanos)) {
       publishExport();
     }
   }

@@ -9,27 +9,23 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
-import io.tablelog.iceberg.export.ServedExport.LargeCommit;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.LoadResponse;
 import io.tablelog.iceberg.metadata.MetadataEncoder;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the loads of one table in one Iceberg format. Thread-safe. */
 public final class TableExporter {
-  /** Loads wait this long for the export of a large commit, and then get the version before it. */
-  private static final Duration LARGE_COMMIT_TIMEOUT = Duration.ofSeconds(2);
+  /** How often a load looks for the publication of another server. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /**
-   * Loads wait again for a commit of this age, so that a failing export does not stay unnoticed.
-   */
-  private static final Duration MAX_LAG = Duration.ofMinutes(5);
-
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_CACHED_VERSION_COUNT = 64;
+
+  private record Load(long minimumVersion, Duration maxStaleness, RequestContext context) {}
 
   private record LeasedVersion(long leaseId, long generation, long version) {}
 
@@ -58,15 +54,21 @@ public final class TableExporter {
     publisher.publishIfDue(head);
   }
 
-  /** Returns the table as of {@code head} or later, unless a large commit is being exported. */
-  public CompletableFuture<LoadResponse> loadHead(TableState head, RequestContext context) {
+  /**
+   * Returns the table as of {@code head} or later.
+   *
+   * @param maxStaleness for this long after a large commit, the result may be the version before it
+   */
+  public CompletableFuture<LoadResponse> loadHead(
+      TableState head, Duration maxStaleness, RequestContext context) {
+    Load load = new Load(head.getVersion(), maxStaleness, context);
     // A purge may expire the base export's version while this load builds on it.
     return Futures.recoverFailure(
-            awaitExport(head, head.getVersion(), context),
+            awaitExport(head, load),
             ServiceException.class,
             failure ->
                 failure.getCode() == ServiceException.Code.VERSION_UNAVAILABLE
-                    ? retryAtHead(head.getVersion(), context)
+                    ? retryAtHead(load)
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(ServedExport::response);
   }
@@ -74,7 +76,7 @@ public final class TableExporter {
   /** Returns a table whose only snapshot is {@code version}, of the incarnation in {@code head}. */
   public CompletableFuture<LoadResponse> loadVersion(
       TableState head, long version, RequestContext context) {
-    return awaitExport(head, 0, context)
+    return awaitExport(head, new Load(0, Duration.ZERO, context))
         .thenCompose(
             served ->
                 responsesByVersion.get(
@@ -82,42 +84,41 @@ public final class TableExporter {
                     key -> exportVersion(served, version)));
   }
 
-  private CompletableFuture<ServedExport> awaitExport(
-      TableState head, long minimumVersion, RequestContext context) {
-    context.checkCancellation();
+  private CompletableFuture<ServedExport> awaitExport(TableState head, Load load) {
+    load.context().checkCancellation();
     table.checkState(head);
     publisher.publishIfDue(head);
     return heads
         .exportHead(head)
         .thenCompose(
             served ->
-                findDelay(served, minimumVersion)
-                    .map(delay -> delay.thenCompose(unused -> retryAtHead(minimumVersion, context)))
-                    .orElseGet(() -> completedFuture(served.orElseThrow())));
+                served.isPresent() && isRecentEnough(served.get(), load)
+                    ? completedFuture(served.get())
+                    : awaitPublication(served, head).thenCompose(unused -> retryAtHead(load)));
   }
 
-  /**
-   * Returns what a load must wait for before it tries again, or empty if it gets {@code served}.
-   */
-  private Optional<CompletableFuture<Void>> findDelay(
-      Optional<ServedExport> served, long minimumVersion) {
-    if (served.isPresent() && served.get().export().getVersion() >= minimumVersion) {
-      return Optional.empty();
-    }
-    LargeCommit commit = served.flatMap(ServedExport::largeCommit).orElse(null);
-    if (commit == null || commit.commitTime().plus(MAX_LAG).isBefore(scheduler.getWallTime())) {
-      return Optional.of(publisher.publishNow());
-    }
-    return table.hasElapsed(commit.detectedNanos(), LARGE_COMMIT_TIMEOUT)
-        ? Optional.empty()
-        : Optional.of(scheduler.completeAfter(POLL_INTERVAL));
+  private boolean isRecentEnough(ServedExport served, Load load) {
+    Instant cutoff = scheduler.getWallTime().minus(load.maxStaleness());
+    return served.export().getVersion() >= load.minimumVersion()
+        || (!load.maxStaleness().isZero()
+            && served
+                .largeCommit()
+                .filter(commit -> commit.commitTime().isAfter(cutoff))
+                .isPresent());
   }
 
-  private CompletableFuture<ServedExport> retryAtHead(long minimumVersion, RequestContext context) {
-    return table
-        .getEngine()
-        .confirmHead()
-        .thenCompose(head -> awaitExport(head, minimumVersion, context));
+  /** Polls only while another server is expected to publish. A failure here fails the load. */
+  private CompletableFuture<Void> awaitPublication(Optional<ServedExport> served, TableState head) {
+    boolean polls =
+        served
+            .flatMap(ServedExport::largeCommit)
+            .filter(commit -> !publisher.mayPublish(head, commit.detectedNanos()))
+            .isPresent();
+    return polls ? scheduler.completeAfter(POLL_INTERVAL) : publisher.publishNow();
+  }
+
+  private CompletableFuture<ServedExport> retryAtHead(Load load) {
+    return table.getEngine().confirmHead().thenCompose(head -> awaitExport(head, load));
   }
 
   private LoadResponse exportVersion(ServedExport served, long version) {
