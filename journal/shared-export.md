@@ -3,7 +3,7 @@
 ## The problem
 
 [The first export](iceberg-export.md) belonged to one server and one lease. Appends went to manifests that spanned all streamed partitions, and only the hourly full export sorted them.
-At 5 million files, pyiceberg read 78 manifests and took 12 s after the files of 54 minutes. A restart made loads wait 16 to 19 s, and a merge up to 15 s.
+At 5 million files, pyiceberg read 78 manifests and took 12 s after the files of 54 minutes. A restart made loads wait 16 to 19 s, and 200 scattered removals 15 s.
 Each server and each lease converted every deletion vector again. [docs/iceberg.md](../docs/iceberg.md#cost-at-5-million-files) has the current figures and their method.
 
 ## Design
@@ -20,9 +20,10 @@ Four seeded bugs cover the record and its cleanup. The simulation finds them at 
 
 ### Large commits
 
-A load cannot both include every acknowledged commit and never wait for one. We let loads stop before a large commit until it is published. The first idea, to stop when the server's own work takes too long,
+A load cannot both include every acknowledged commit and never wait for one. By default it waits, and a header lets a dashboard stop before a large commit until that is published. Stopping when the server's own work takes too long
 lets a fast server return a version that a slow one then takes back. Counting the manifests that a commit touches fails too, because the next publication changes that count. So "large" depends on the log alone.
-Loads first wait 2 s, so that a user who merges and then queries usually sees the merge. Those 2 s are the slowest loads in the measured merges.
+At first every load stopped waiting after 2 s. A model-made review rejected that default, because a query after a merge could silently return the old rows. Looking for due publications every 100 ms in place of 250,
+and for finished ones every 50 in place of 100, then gave a wait of 1.0 to 1.2 s for a merge of 50,000 files. It had been 1.5 s or more, though with more streamed files to publish.
 
 ### Deletion vectors
 
@@ -58,9 +59,10 @@ Each row is one run at 5 million files and 4 columns, with every process on one 
 
 | Build | pyiceberg p50 | Server plan p50 | Slowest load: 200 removals | after a restart | First load |
 |---|---|---|---|---|---|
-| `667468c`, two runs | 1,206 and 1,422 at first | 178 and 202 | 11,399 and 11,530 | 16,467 and 19,145 | 15,350 and 19,830 |
+| `667468c`, two runs | 1,206 and 1,422 at first | 178 and 202 | 14,716 and 14,935 | 16,467 and 19,145 | 15,350 and 19,830 |
 | Shared export, with overlapping writes | 503 | 183 | 3,293 | 4,862 | 21,610 |
 | With the four changes below | 362 | 118 | 1,350 | 1,167 | 14,930 |
+| The same, on another machine | 456 | 126 | 1,293 | 3,424 | 10,550 |
 | The same, two runs on a busy host, which took 11 to 19% of the processors during the second | 365 and 404 | 108 and 139 | 1,606 and 2,171 | 6,382 and 6,234 | 17,460 and 22,010 |
 
 The second row ran with a profiler. The four changes landed together, and each of them addresses other columns.
@@ -72,7 +74,7 @@ The second row ran with a profiler. The four changes landed together, and each o
 | Our own encoder of data manifests | 7.7 to 5.4 µs a file in a loop, of which 2.9 are deflate. The profile had 45% of Iceberg's writer in unbuffered writes, but missed deflate, so we expected more. |
 | The warm-up loads one table over REST. | Most of the restart's gain, we assume |
 
-On the busy host, one run also failed 132 of 31,294 loads at 2,000 a second, and had a median of 1.4 s. A restart needs about three cores for 14 s, so it is the first thing to miss its target when processors are short.
+On the busy host, one run also failed 132 of 31,294 loads at 2,000 a second, and had a median of 1.4 s. A restart needs about three cores for 14 s, so it is the first thing to miss its target when processors are short. We did not profile the restart.
 
 ## What is left
 
@@ -82,4 +84,4 @@ which is why it slows down as an uncompacted partition grows. Larger manifests w
 The first load ever still waits for a full export: at least 27 s of processor time for 5 million files, on half of the cores. Exporting every large table in advance would remove that wait, but would charge
 the export and every conversion to users who have no Iceberg reader.
 
-At 100 times the user's rate of files, loads take 0.4 to 0.8 s, where the old export took 0.2 s. Each load writes all unpublished files again, and publications pause to use at most a fifth of the time.
+At 100 times the user's rate of files, loads take 0.3 to 0.8 s, where the old export took 0.2 s. Each load writes all unpublished files again, and publications pause to use at most a fifth of the time.
