@@ -65,6 +65,9 @@ The first three were not timed separately. The table has the median hold and the
 | With uploads sent twice | 128; 196 | 181; 224 | 196; 242 |
 | With reads sent twice too | 117; 200 | 164; 211 | 190; 227 |
 
+On separate machines, the engine benchmark had a median hold of 206 ms and a slowest append of 928 ms with all of these changes except the requests sent twice.
+[The long merge](long-merge.md) found one more cost, which grows with the number of files.
+
 **Pipelining.** The original idea was to let the holder evaluate a log object that is still in flight, and to have every committer verify the checksums of the objects that it assumed. A lost PUT would then have to be undone in a result
 that took 40 minutes to compute. The preview pipelines only the reads: files are immutable, so reading one that never commits is harmless, and no check in the log changes. We did not build the speculative form. By calculation it would move the
 upload out of the timed hold, but the appends behind it would have to be cut off earlier by nearly as much, and would gain only the difference between a PUT and a GET.

@@ -13,7 +13,7 @@ Such a statement now checks that the files that it may change have ids, and othe
 scans the target twice. A count of unnumbered files in the table's header would avoid it, but would change the format for a brief state. `InterruptedUpgradeTest` fails without the fix.
 No generator reached this state, because the simulation upgrades tables without Spark, and Spark's tests used only finished upgrades.
 
-The manual also said that a statement starts again after a schema change. In Spark it fails and changes nothing, even if the change only adds a column. The manual now says so.
+The manual also said that a statement starts again after a schema change. In Spark it fails and changes nothing, even if the change only adds a column. The manual was corrected, and [an added column](spark-row-changes.md#concurrent-changes-that-failed-a-statement) was handled later.
 
 ## Suspicions that were wrong
 
