@@ -24,7 +24,8 @@ Spark's `local-cluster` mode runs its master in the driver, so pausing the drive
 | 43 minutes, before it | 16 | 3 | 954 ms |
 | 9 minutes, after it | 11 | 0 | 483 ms |
 
-The two short runs throttled for 5% of their duration. In the full run, the rerun finished its first round 3 s before the original. We paused it by hand for 79 s, so that the run with all the faults was the one to commit.
+The two short runs throttled for 5% of their duration. We stopped the first before its rows were checked. The last had exact rows, and its slowest append took 921 ms, against 2.6 s in the full run.
+In the full run, the rerun finished its first round 3 s before the original. We paused it by hand for 79 s, so that the run with all the faults was the one to commit.
 The committed scenario lets the two race, and either may win.
 
 ## Still open
