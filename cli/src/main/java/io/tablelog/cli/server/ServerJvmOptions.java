@@ -68,6 +68,16 @@ public final class ServerJvmOptions {
     return REMOTE_BIND_ARGUMENT.matcher(String.join(" ", serverArguments)).find();
   }
 
+  /**
+   * G1 keeps pauses below the clients' silence timeout, but on one processor it costs a third of
+   * the commit rate.
+   */
+  static List<String> chooseCollector(int processorCount) {
+    return processorCount == 1
+        ? List.of("-XX:+UseSerialGC")
+        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50");
+  }
+
   /** Returns the options that precede {@code userOptions}, and never contradict them. */
   static List<String> chooseOptions(long memoryMib, boolean isDedicated, List<String> userOptions) {
     List<String> options = new ArrayList<>();
@@ -79,10 +89,7 @@ public final class ServerJvmOptions {
       options.addAll(LIMITED_INLINING_OPTIONS);
     }
     if (userOptions.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-      // On a small machine the JVM would choose the serial collector, whose pauses cause failovers.
-      options.add("-XX:+UseG1GC");
-      // The default goal of 200 ms is the clients' whole silence timeout.
-      options.add("-XX:MaxGCPauseMillis=50");
+      options.addAll(chooseCollector(Runtime.getRuntime().availableProcessors()));
     }
     if (userOptions.stream().noneMatch(HEAP_OPTION.asMatchPredicate())) {
       long shareMib = (long) ((memoryMib - FIXED_OVERHEAD_MIB) * HEAP_SHARE);

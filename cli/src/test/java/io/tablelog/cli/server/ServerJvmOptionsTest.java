@@ -22,6 +22,12 @@ class ServerJvmOptionsTest {
   }
 
   @Test
+  void choosesTheSerialCollectorOnlyForOneProcessor() {
+    assertThat(ServerJvmOptions.chooseCollector(1)).containsExactly("-XX:+UseSerialGC");
+    assertThat(ServerJvmOptions.chooseCollector(2)).contains("-XX:+UseG1GC");
+  }
+
+  @Test
   void reservesNoMemoryOnSharedMachine() {
     assertThat(ServerJvmOptions.chooseOptions(16384, false, List.of()))
         .contains("-Xmx12096m")

@@ -16,6 +16,9 @@ public record ServerLimits(
   /** One table's windows add up to a quarter of this, which a processor commits in about 0.4 s. */
   private static final long PENDING_REQUESTS_PER_PROCESSOR = 16_384;
 
+  /** With fewer, log objects are too small to keep even one processor efficient. */
+  private static final long MIN_PENDING_REQUEST_COUNT = 65_536;
+
   public ServerLimits {
     checkArgument(maxPendingCount > 0, "maxPendingCount=%s must be positive", maxPendingCount);
     checkArgument(
@@ -30,7 +33,9 @@ public record ServerLimits(
     return new ServerLimits(
         (int)
             Math.min(
-                runtime.availableProcessors() * PENDING_REQUESTS_PER_PROCESSOR,
+                Math.max(
+                    MIN_PENDING_REQUEST_COUNT,
+                    runtime.availableProcessors() * PENDING_REQUESTS_PER_PROCESSOR),
                 runtime.maxMemory() / HEAP_BYTES_PER_PENDING_REQUEST),
         runtime.maxMemory() / 16,
         200_000);

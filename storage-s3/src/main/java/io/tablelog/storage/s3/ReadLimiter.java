@@ -1,26 +1,34 @@
 package io.tablelog.storage.s3;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Limits the threads that are building and signing a read. The operating system shares processors
- * equally among threads, so on a saturated machine, hundreds of reads would leave a commit loop or
- * a transport thread almost nothing. Reads that wait for the network are not limited. Thread-safe.
+ * Limits the threads of this process that are building and signing a read. The operating system
+ * shares processors equally among threads, so on a saturated machine, hundreds of reads would leave
+ * a commit loop or a transport thread almost nothing. Reads that wait for the network are not
+ * limited. Thread-safe.
  */
 final class ReadLimiter {
-  private final Semaphore permits =
-      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+  /** A new process interprets this code, and would open a table more slowly with one permit. */
+  static final int INITIAL_UNLIMITED_READ_COUNT = 1000;
+
+  private static final AtomicLong READ_COUNT = new AtomicLong();
+  private static final Semaphore PERMITS =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
   private final ThreadLocal<Boolean> hasPermit = ThreadLocal.withInitial(() -> false);
 
   void acquirePermit() {
-    permits.acquireUninterruptibly();
-    hasPermit.set(true);
+    if (READ_COUNT.incrementAndGet() > INITIAL_UNLIMITED_READ_COUNT) {
+      PERMITS.acquireUninterruptibly();
+      hasPermit.set(true);
+    }
   }
 
   /** Releases this thread's permit, if it has one. */
   void releasePermit() {
     if (hasPermit.get()) {
-      permits.release();
+      PERMITS.release();
     }
     hasPermit.remove();
   }

@@ -56,6 +56,11 @@ class S3FailureTest {
 
   @Test
   void sendsFurtherReadsWhileOthersWaitForTheirResponses() throws Exception {
+    ReadLimiter limiter = new ReadLimiter();
+    for (int index = 0; index < ReadLimiter.INITIAL_UNLIMITED_READ_COUNT; index++) {
+      limiter.acquirePermit();
+      limiter.releasePermit();
+    }
     int readCount = 2 + Runtime.getRuntime().availableProcessors();
     CountDownLatch arrivals = new CountDownLatch(readCount);
     S3Settings settings = createSettings(startServer(exchange -> arrivals.countDown()));
