@@ -71,6 +71,14 @@ One run each of 10 s of 15,000 commits/s, with all processes on the same three c
 170,700 at `19aa3ca`. The quiet table's writers were many seconds late in both. The windows assume that a processor commits about 10,000
 requests a second, so on a starved machine they leave a queue of over a second in the server, which all tables share.
 
+Three cases ran again at the end, once for each build on four shared cores, with clients in their own processes:
+
+| Case | `667468c` | Now |
+|---|---|---|
+| Server cores, 2 s after the client of eight expensive plans got SIGKILL | 1.99 | 0.01 |
+| A full scan of 0.15 s, beside two readers that got SIGSTOP | timeout at 20 s | 0.32 s |
+| An append while the only server has no file descriptors | fails | 9.2 s, until the server has closed the idle connections; commits no longer fall back at once |
+
 ## On separate machines
 
 Each cell is one run with `s3-standard` storage. Other work landed between the builds, and the servers' JVM defaults changed after the second
@@ -87,10 +95,7 @@ column, so the columns show steps and not single changes. Times are from the fir
 
 Keeping reads off the cold committer shows no gain by itself. The 200 ms timeout causes false alarms in the first 15 s after a cold start.
 
-Throughput under overload is flat, but one core commits less than `667468c` did in these runs, in which that release did not collapse either. The cause is not
-known. Admission is 2% of the profile, and both builds have profiles of the same shape and allocate the same in total. So the core may be idle for part of the time,
-with only 4,096 commits in flight (`ServerLimits`). A window of 16,384 was tried only at ten times the capacity, with 60,000 leases, where it changed nothing:
-about 7,500/s. At three times the capacity, a quiet table's appends had a p99 of 642 ms.
+[commit-capacity.md](commit-capacity.md) explains the lower rate of one core, and [saturated-recovery.md](saturated-recovery.md) continues the restart and the shared cores.
 
 ## Wrong guesses
 
@@ -107,11 +112,12 @@ about 7,500/s. At three times the capacity, a quiet table's appends had a p99 of
 - **That twice the average ping time is a harmless margin.** The first ping waits for class loading, and an idle writer never takes a second sample, so
   its detection took 150 ms longer. The doubling after a false alarm replaced that margin.
 - **That a slow plan could ignore the handle's concurrent commits.** That is linearizable, and no commit would ever wait, but it breaks the promise that a handle
-  never sees an older version after a newer one. Now the commit lands at once and only its acknowledgement waits. Bringing the plan forward with the
-  change feed would remove that wait, and is not built.
+  never sees an older version after a newer one. Now the commit lands at once and only its acknowledgement waits. A repetition
+  receives only the changes, so that wait is limited to 20 ms at first. The limit doubles with each repetition, or a plan on a slow network would never end.
 - A client's share is not a safe window while it is nearly idle: at the start of a burst, every client sent the whole target. [The simulation found that](simulated-capacity.md).
 
 ## Size
 
-The files that route, retry, limit and transport requests had 58 numeric constants before, and have 55 now. Their number rose from 27 to
-32, because cancellation, fairness and the common request type did not exist before. Readiness, callback threads and the shared replay are four more.
+The aim was fewer classes and constants than `667468c` had, and it is missed. The packages `routing`, `admission`, `service`, `protocol`, `request` and `rpc`, with the commit loop, its pacing,
+the plan queues, the standby and the warm-ups, had 37 files and 92 numeric constants. They have 44 and 95. Two of the new files hold access rights; cancellation, fairness, readiness and the common request type did not exist before.
+Four pacing classes became `Pacing`, and admission left the commit loop.

@@ -49,6 +49,8 @@ with G1, 9,700 with the serial collector, and 10,200 with the serial collector a
 core, and had already written the exception. It stays the collector everywhere, because the serial one stops the server for each collection of the old generation:
 up to 0.7 s with only 512 MB. I did not measure Shenandoah again; [ten-times-load.md](ten-times-load.md) has its figures.
 
+With a larger window, the serial collector later gained far more, and a server with one processor [now gets it](commit-capacity.md#the-collector-and-the-window).
+
 ## Local clusters
 
 With every process on eight cores, `burst-many-tables.json` left 4,547 of 224,000 appends unfinished when only the servers limited inlining.

@@ -47,7 +47,8 @@ window allows the longest silence.
 | The committer keeps its backlog | 2 of 512 |
 | A full window lengthens the silence timeout | 1 of 512 |
 
-The remaining seed, 401, was five appends below the bound: after a restart, the load still moved twice between two cold servers.
+The remaining seed, 401, was five appends below the bound: after a restart, the load still moved twice between two cold servers. It passes after the later changes to routing.
+With silent crashes restored in half of the seeds, seed 117 of 512 fails instead. Its server returns after 6 ms and answers every ping, so the lost calls hold their client's window for 30 s. A real ping would share their connection, and have it reset.
 
 ## Other gaps closed
 
