@@ -133,7 +133,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<AsyncTransaction> beginTransaction() {
-    return beginTransaction(catalog.getLeaseTimeout());
+    return beginTransaction(getLeaseTimeout());
   }
 
   public CompletableFuture<AsyncTransaction> beginTransaction(Duration leaseTimeout) {
@@ -261,6 +261,10 @@ public final class AsyncTable {
 
   BatchId generateBatchId() {
     return BatchId.generateBatchId(session.getScheduler().createUniqueId(), 0);
+  }
+
+  Duration getLeaseTimeout() {
+    return catalog.getLeaseTimeout();
   }
 
   Instant getWallTime() {

@@ -64,6 +64,11 @@ public final class Table {
     return table.getDefinition();
   }
 
+  /** Returns the catalog's timeout of the leases of transactions and appends. */
+  public Duration getLeaseTimeout() {
+    return table.getLeaseTimeout();
+  }
+
   /** Returns the wall clock of this handle's scheduler. */
   public InstantSource getClock() {
     return table::getWallTime;

@@ -17,7 +17,9 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,23 @@ class SharedTableTest extends WarehouseTest {
     assertThat(compactor.hasMoreWork()).isTrue();
     assertThat(compactor.runStep().removed().fileCount()).isEqualTo(20);
     assertThat(compactor.hasMoreWork()).isFalse();
+  }
+
+  @Test
+  void holdsItsPartitionsForAtMostTheCatalogsLeaseTimeout() {
+    appendFiles(0, 2, 1);
+    Duration timeout = Duration.ofSeconds(30);
+    Set<Duration> timeouts = ConcurrentHashMap.newKeySet();
+    try (Catalog configured =
+        Catalog.builder().setWarehouse(directory.toString()).setLeaseTimeout(timeout).build()) {
+      openEngine(
+              (phase, completedCount, totalCount) ->
+                  table.getLeases().forEach(lease -> timeouts.add(lease.timeout())))
+          .createCompactor(configured.loadTable("t"), CompactionOptions.DEFAULT)
+          .runPass();
+    }
+
+    assertThat(timeouts).contains(timeout);
   }
 
   @Test

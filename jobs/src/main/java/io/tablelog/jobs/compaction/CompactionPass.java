@@ -1,5 +1,6 @@
 package io.tablelog.jobs.compaction;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tablelog.client.Table;
@@ -26,8 +27,8 @@ import java.util.stream.Stream;
 
 /** Rewrites batches of groups, each in one transaction, and adds up the results. */
 final class CompactionPass {
-  /** How long the partitions of a killed or paused compactor stay declared. */
-  private static final Duration LEASE_TIMEOUT = Duration.ofMinutes(1);
+  /** How long the partitions of a killed or paused compactor stay declared at most. */
+  private static final Duration MAX_LEASE_TIMEOUT = Duration.ofMinutes(1);
 
   /** More failures in one pass suggest a cause that no file has, such as a full disk. */
   private static final int MAX_FAILURE_COUNT = 100;
@@ -62,7 +63,8 @@ final class CompactionPass {
   /** Rewrites those of {@code plannedGroups} that no other transaction has declared or replaced. */
   void compactBatch(List<FileGroup> plannedGroups) {
     Instant readTime = table.getClock().instant();
-    try (Transaction transaction = table.beginTransaction(LEASE_TIMEOUT)) {
+    try (Transaction transaction =
+        table.beginTransaction(Comparators.min(table.getLeaseTimeout(), MAX_LEASE_TIMEOUT))) {
       transaction.setOperation("compact");
       List<FileGroup> groups =
           findLiveGroups(transaction, declareGroups(transaction, plannedGroups));
