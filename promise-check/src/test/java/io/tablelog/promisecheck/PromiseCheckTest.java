@@ -9,16 +9,17 @@ import io.tablelog.promisecheck.history.History;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PromiseCheckTest {
-  @Test
-  void keepsEveryPromiseUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws Exception {
-    RunSettings settings =
-        new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none", /* erasure= */ false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryPromiseUnderFaults(
+      boolean erasure, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    RunSettings settings = new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none", erasure);
 
     History history = HistoryRun.recordHistory(directory, settings);
 
@@ -27,5 +28,7 @@ class PromiseCheckTest {
     System.out.println(report);
     assertThat(violations).withFailMessage("%s in %s%n%s", settings, directory, report).isEmpty();
     assertThat(history.summary().deletionNanos().keySet()).anyMatch(key -> key.startsWith("data/"));
+    assertThat(history.calls().stream().anyMatch(call -> !call.response().redactedFeed().isEmpty()))
+        .isEqualTo(erasure);
   }
 }

@@ -13,6 +13,7 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -177,7 +178,11 @@ class FileIndexPropertyTest {
       assertThat(delta.isPresent()).isEqualTo(scan.version() >= dropVersion);
     }
     ScanResult actual = delta.map(scan.files()::applyDelta).orElse(expected);
-    assertThat(actual).isEqualTo(expected);
+    // The encodings may differ, because a description can mark an omission of no statistics.
+    assertThat(actual)
+        .usingElementComparator(
+            Comparator.<DataFile>naturalOrder().thenComparingLong(DataFile::computeHash))
+        .isEqualTo(expected);
     assertThat(Lists.transform(actual, DataFile::getStatistics))
         .isEqualTo(Lists.transform(expected, DataFile::getStatistics));
     return actual;

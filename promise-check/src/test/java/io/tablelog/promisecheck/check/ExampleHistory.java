@@ -26,6 +26,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * A correct history that a test can doctor. Times are in seconds.
@@ -117,6 +119,27 @@ final class ExampleHistory {
     LogEntry.Kind kind = request instanceof Restore ? LogEntry.Kind.RESTORE : LogEntry.Kind.WRITE;
     log.add(new LogEntry(log.size() + 1, kind, request.batch(), added, removed));
     addCall(startSeconds, request, Response.createCommitted(log.size(), false));
+  }
+
+  /** Adds a feed at 70 s with the entries of {@code versions}, all of which are redacted. */
+  void addRedactedFeed(ReadChanges feed, Set<FileRef> erasedFiles, int... versions) {
+    UnaryOperator<List<FileRef>> redactFiles =
+        files ->
+            files.stream()
+                .map(file -> erasedFiles.contains(file) ? file.erasePartition() : file)
+                .toList();
+    List<LogEntry> entries = new ArrayList<>();
+    for (int version : versions) {
+      LogEntry entry = log.get(version - 1);
+      entries.add(
+          new LogEntry(
+              version,
+              entry.kind(),
+              entry.batch(),
+              redactFiles.apply(entry.added()),
+              redactFiles.apply(entry.removed())));
+    }
+    addCall(70, feed, Response.createRedactedFeed(feed.throughVersion(), entries));
   }
 
   History toHistory() {

@@ -37,6 +37,7 @@ import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import io.tablelog.promisecheck.history.Row;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -342,6 +343,23 @@ class HistoryCheckerTest {
               Rule.NO_GARBAGE,
               history -> history.dataKeys.add(NEW_FILE.path())),
           new Anomaly(
+              "a redacted feed that erases the partition of a live file",
+              Rule.REDACTED_FEED,
+              history ->
+                  history.addRedactedFeed(new ReadChanges(3, 4, 0), Set.of(FILE_A, FILE_C), 4)),
+          new Anomaly(
+              "a redacted feed that prunes by an erased partition",
+              Rule.REDACTED_FEED,
+              history -> history.addRedactedFeed(new ReadChanges(1, 4, 0), Set.of(FILE_A), 4)),
+          new Anomaly(
+              "a redacted feed that never removes another partition's file",
+              Rule.REDACTED_FEED,
+              history -> history.addRedactedFeed(new ReadChanges(1, 4, 1), Set.of(FILE_A), 2, 3)),
+          new Anomaly(
+              "a complete purge that leaves a removed file",
+              Rule.PURGED_FILE,
+              history -> history.addCall(55, new RunTask(Task.PURGE), createResult(0))),
+          new Anomaly(
               "an undocumented error",
               Rule.DOCUMENTED_OUTCOME,
               history -> history.addFailure(70, NEW_APPEND, Outcome.UNEXPECTED_ERROR)),
@@ -355,6 +373,8 @@ class HistoryCheckerTest {
   @Test
   void acceptsCorrectHistory() {
     ExampleHistory history = new ExampleHistory();
+    history.addCall(65, new RunTask(Task.PURGE), createResult(0));
+    history.addRedactedFeed(new ReadChanges(1, 4, 0), Set.of(FILE_A), 2, 4);
     history.addFailure(19, APPEND_B, Outcome.UNKNOWN);
     history.addFailure(70, NEW_APPEND, Outcome.UNKNOWN);
     history.addCall("other", 42.5, createPlan(ReadMode.STALE, 0), createResult(5, FILE_C, FILE_D));
