@@ -75,6 +75,8 @@ The overload runs are in [performance.md](../docs/performance.md#plans-under-ove
 
 ## No plan cache
 
+This section is about a cache on the server. Clients later got one, for [repeated plans](repeated-plans.md).
+
 async-profiler sampled one server on 3 cores for 15 s of `plan-peak.json`: 10,000 linearizable plans/s, 132 µs each, 3,413 samples.
 
 | Work | Share of the server's CPU |

@@ -58,7 +58,7 @@ No identity is a prefix of another, so sorting whole encodings gives the same or
 
 ## What is missed
 
-[scale.md](../docs/scale.md#wide-tables) has the runs of the main job. Appends and one-partition plans are within 5% of `667468c`.
+This was the state at `9c45bd9`; [a later entry](index-memory-and-merges.md) takes up both misses. Appends and one-partition plans were within 5% of `667468c`.
 
 - **Merges commit 12% slower with four columns, and servers use 13% more processor time.** Since `667468c`, each staged file is also hashed and rewritten for its row ids, and checkpoints transpose. The shares were not measured apart.
   With 30 columns the slowest commit exceeds 1 s; its list is 32 MB, which is compressed, read back and validated. The slowest plan also grows with the width, and I did not find why.
