@@ -53,7 +53,7 @@ now has its own pool, and the priority queue is gone. I found this by reading th
 ## What is missed
 
 - **The slowest merge of 30 columns takes 1.2 s.** Its 32 MB take 0.6 s of processor time, of which Zstandard is the largest item, and then 1.2 s more in the checkpoint that they trigger. In a profiled run,
-  the four merges over 1 s each began within a second of another, and the others took 0.55 to 0.89 s. Staging parts while a transaction collects its files would take the client's half off the commit, but
+  the four merges over 1 s each began within 1.5 s of another, and the others took 0.55 to 0.89 s. Staging parts while a transaction collects its files would take the client's half off the commit, but
   staged parts must not overlap. Ten times the load was not run again.
 - **Servers use 14 to 16% more processor time than at `667468c`.** Storage requests, mostly head probes, rose from 11% to 25% of the samples when the AWS SDK replaced our client, which is about the whole difference.
 - **A new process starts 0.2 s later, and its full scan takes 0.4 s longer.** That scan allocated 14 times the size of its files. I removed two copies of each page, and did not measure that alone.
