@@ -1,5 +1,7 @@
 package io.tablelog.storage;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -7,7 +9,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,9 +20,9 @@ final class DurableFileWriter {
   /** The child of the root that holds unpublished files. It is not part of the key space. */
   static final String STAGING_DIRECTORY = ".tablelog-staging";
 
-  private static final String LOCK_FILE_NAME = "tablelog-replace.lock";
   private static final Duration ABANDONED_FILE_AGE = Duration.ofDays(1);
-  private static final int MAX_PUBLISH_ATTEMPTS = 100;
+  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final long BACKOFF_NANOS_PER_ATTEMPT = Duration.ofMillis(1).toNanos();
 
   /** Writes a file's content to a path that does not exist. */
   interface Content {
@@ -34,11 +35,13 @@ final class DurableFileWriter {
 
   private final Path root;
   private final Path stagingDirectory;
+  private final ChangeIntents intents;
   private volatile boolean initialized;
 
   DurableFileWriter(Path root) {
     this.root = root;
     this.stagingDirectory = root.resolve(STAGING_DIRECTORY);
+    this.intents = new ChangeIntents(root, stagingDirectory);
   }
 
   /** Creates {@code target} and returns true, or returns false if it exists. */
@@ -63,27 +66,23 @@ final class DurableFileWriter {
   /** Creates or replaces {@code target} and returns true. */
   boolean replaceFile(Path target, Content content) throws IOException {
     return writeFile(
-        target, content, stagedFile -> runExclusively(() -> moveFile(stagedFile, target)));
+        target, content, stagedFile -> { intents.replaceFile(target, stagedFile); return true; });
   }
 
   /**
    * Replaces {@code target} and returns true if it exists and has the ETag {@code expectedEtag}.
    */
   boolean replaceIfMatch(Path target, Content content, String expectedEtag) throws IOException {
-    // The first check only avoids creating the parent directories of an absent file.
-    return Files.isRegularFile(target)
-        && writeFile(
-            target,
-            content,
-            stagedFile ->
-                runExclusively(
-                    () -> hasEtag(target, expectedEtag) && moveFile(stagedFile, target)));
+    IoOperation<Boolean> condition = () -> hasEtag(target, expectedEtag);
+    // The first check avoids revoking other changes, and creating directories, without need.
+    return condition.runOperation()
+        && writeFile(target, content, stagedFile -> intents.replaceFileIf(target, stagedFile, condition));
   }
 
   /** Deletes {@code target} if it exists. The caller synchronizes its directory. */
   void deleteFile(Path target) throws IOException {
     initializeRoot();
-    var unused = runExclusively(() -> Files.deleteIfExists(target));
+    var unused = retryChange(() -> intents.deleteFile(target));
   }
 
   /** Makes the directory entries from the root to {@code path} durable. */
@@ -100,33 +99,12 @@ final class DurableFileWriter {
     }
   }
 
-  /**
-   * A file system has no conditional rename, so every change to an existing file holds one lock.
-   * The operating system releases it when its process ends. Creation and reads need no lock.
-   */
-  private boolean runExclusively(IoOperation<Boolean> change) throws IOException {
-    // A file lock belongs to the whole JVM. An interned string is one monitor for all class
-    // loaders.
-    synchronized (LOCK_FILE_NAME.intern()) {
-      try (FileChannel channel =
-          FileChannel.open(
-              stagingDirectory.resolve(LOCK_FILE_NAME),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE)) {
-        var unused = channel.lock();
-        return change.runOperation();
-      }
-    }
-  }
-
   private static boolean hasEtag(Path file, String etag) throws IOException {
-    return Files.isRegularFile(file)
-        && StoredObject.computeEtag(Files.readAllBytes(file)).equals(etag);
-  }
-
-  private static boolean moveFile(Path stagedFile, Path target) throws IOException {
-    Files.move(stagedFile, target, StandardCopyOption.ATOMIC_MOVE);
-    return true;
+    try {
+      return Files.isRegularFile(file) && StoredObject.computeEtag(Files.readAllBytes(file)).equals(etag);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
   }
 
   private boolean writeFile(Path target, Content content, Publisher publisher) throws IOException {
@@ -135,7 +113,10 @@ final class DurableFileWriter {
     try {
       content.writeTo(stagedFile);
       syncPath(stagedFile);
-      boolean published = publishWithParent(stagedFile, target, publisher);
+      boolean published = retryChange(() -> {
+        Files.createDirectories(Objects.requireNonNull(target.getParent()));
+        return publisher.publishFile(stagedFile);
+      });
       syncParentDirectories(target);
       return published;
     } finally {
@@ -143,17 +124,16 @@ final class DurableFileWriter {
     }
   }
 
-  private static boolean publishWithParent(Path stagedFile, Path target, Publisher publisher)
-      throws IOException {
+  /** Repeats {@code change} if a concurrent one revokes it or deletes its empty parent directory. */
+  private static boolean retryChange(IoOperation<Boolean> change) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        Files.createDirectories(Objects.requireNonNull(target.getParent()));
-        return publisher.publishFile(stagedFile);
+        return change.runOperation();
       } catch (NoSuchFileException | FileAlreadyExistsException e) {
-        // A concurrent delete may remove an empty parent directory during these two calls.
-        if (attempt == MAX_PUBLISH_ATTEMPTS) {
+        if (attempt == MAX_ATTEMPT_COUNT) {
           throw e;
         }
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(attempt * BACKOFF_NANOS_PER_ATTEMPT));
       }
     }
   }
@@ -178,9 +158,8 @@ final class DurableFileWriter {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(stagingDirectory)) {
       for (Path file : files) {
         try {
-          if (!file.endsWith(LOCK_FILE_NAME)
-              && Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
-            Files.delete(file);
+          if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
+            ChangeIntents.deleteStagingEntry(file);
           }
         } catch (NoSuchFileException ignored) {
           // Its writer has published it.
