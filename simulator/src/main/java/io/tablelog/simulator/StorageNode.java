@@ -85,13 +85,13 @@ public final class StorageNode implements AutoCloseable {
     this.settings = settings;
     this.replica = replica;
     firstNodeId = MessageCodec.computeFirstNodeId(settings.endpoints());
-    injector = new FaultInjector(settings.profile(), settings.endpoints().size(), System::nanoTime);
+    injector = new FaultInjector(settings.profile(), System::nanoTime);
     replicaClients =
         IntStream.range(0, settings.endpoints().size()).mapToObj(this::createClient).toList();
     ObjectService service =
         ObjectService.createService(
             new Cluster(replicaClients, eventLoops), settings.buckets(), bulkExecutor);
-    s3Endpoint = new S3Endpoint(service, injector);
+    s3Endpoint = new S3Endpoint(service, injector, new ClusterLimits(settings.nodeIndex(), settings.endpoints(), injector));
     adminEndpoint = new AdminEndpoint(service, injector, this::getStatus);
   }
 

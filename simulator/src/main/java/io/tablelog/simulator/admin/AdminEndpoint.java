@@ -1,5 +1,6 @@
 package io.tablelog.simulator.admin;
 
+import io.tablelog.simulator.fault.PrefixLimits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -70,6 +71,10 @@ public final class AdminEndpoint {
       case "POST " + AdminProtocol.MISSING_KEYS ->
           encodeResult(readNames(json).thenCompose(service.objects()::findMissingKeys));
       case "POST " + AdminProtocol.DELETIONS -> listDeletions(json);
+      case "POST " + AdminProtocol.ADMISSIONS -> {
+        PrefixLimits.Demand demand = AdminProtocol.decodeMessage(json, PrefixLimits.Demand.class);
+        yield encodeResult(completedFuture(injector.admitOperations(demand)));
+      }
       default -> completedFuture(createTextResponse(404, "Unknown administrative call " + route));
     };
   }

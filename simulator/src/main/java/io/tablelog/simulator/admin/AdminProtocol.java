@@ -24,6 +24,7 @@ public final class AdminProtocol {
   public static final String EMPTY_OBJECTS = "empty-objects";
   public static final String MISSING_KEYS = "missing-keys";
   public static final String DELETIONS = "deletions";
+  public static final String ADMISSIONS = "admissions";
 
   /** The most keys in one bulk request. */
   public static final int MAX_KEY_COUNT = 5000;

@@ -15,15 +15,13 @@ public final class FaultInjector {
   private static final int S3_READS_PER_SECOND = 5_500;
 
   private final AtomicLongArray requestCounts = new AtomicLongArray(RequestKind.values().length);
-  private final int nodeCount;
   private final RequestRates faultRates;
   private final RequestRates writeRates;
   private final RequestRates readRates;
   private volatile LatencyProfile profile;
   private volatile Faults faults = Faults.NONE;
 
-  public FaultInjector(LatencyProfile profile, int nodeCount, LongSupplier nanoClock) {
-    this.nodeCount = nodeCount;
+  public FaultInjector(LatencyProfile profile, LongSupplier nanoClock) {
     faultRates = new RequestRates(nanoClock);
     writeRates = new RequestRates(nanoClock);
     readRates = new RequestRates(nanoClock);
@@ -84,25 +82,18 @@ public final class FaultInjector {
         bandwidth > 0 ? bandwidth : profile.downloadBytesPerSecond);
   }
 
-  /**
-   * Counts an operation against the profile's limit for the first segment of {@code key}. Each node
-   * enforces an equal share of that limit.
-   */
-  public boolean exceedsProfileLimit(RequestKind kind, String key) {
-    if (profile != LatencyProfile.S3_THROTTLED) {
-      return false;
-    }
-    String prefix = key.substring(0, key.indexOf('/') + 1);
-    return kind.isWrite()
-        ? writeRates.exceedsLimit(prefix, S3_WRITES_PER_SECOND / nodeCount)
-        : readRates.exceedsLimit(prefix, S3_READS_PER_SECOND / nodeCount);
+  /** Counts {@code demand} on this node, and returns how many operations S3 would accept. */
+  public int admitOperations(PrefixLimits.Demand demand) {
+    return demand.isWrite()
+        ? writeRates.admitRequests(demand.prefix(), demand.operationCount(), S3_WRITES_PER_SECOND)
+        : readRates.admitRequests(demand.prefix(), demand.operationCount(), S3_READS_PER_SECOND);
   }
 
   private RequestPlan.Outcome drawOutcome(
       Faults current, RequestKind kind, String key, RandomGenerator random) {
     if (current.outage) {
       return RequestPlan.Outcome.OUTAGE;
-    } else if (exceedsFaultLimit(current.prefixRateLimits, key) || exceedsProfileLimit(kind, key)) {
+    } else if (exceedsFaultLimit(current.prefixRateLimits, key)) {
       return RequestPlan.Outcome.SLOW_DOWN;
     } else if (kind == RequestKind.CONDITIONAL_PUT && random.nextDouble() < current.conflictRatio) {
       return RequestPlan.Outcome.CONFLICT;
@@ -118,6 +109,6 @@ public final class FaultInjector {
     return !limits.isEmpty()
         && limits.entrySet().stream()
             .filter(limit -> key.startsWith(limit.getKey()))
-            .anyMatch(limit -> faultRates.exceedsLimit(limit.getKey(), limit.getValue()));
+            .anyMatch(limit -> faultRates.admitRequests(limit.getKey(), 1, limit.getValue()) == 0);
   }
 }

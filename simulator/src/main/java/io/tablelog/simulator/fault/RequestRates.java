@@ -15,13 +15,15 @@ final class RequestRates {
     this.nanoClock = nanoClock;
   }
 
-  /** Counts one request, and returns whether {@code prefix} now has more than {@code limit}. */
-  synchronized boolean exceedsLimit(String prefix, int limit) {
+  /** Counts {@code count} requests, and returns how many of them are within {@code limit}. */
+  synchronized int admitRequests(String prefix, int count, int limit) {
     long second = TimeUnit.NANOSECONDS.toSeconds(nanoClock.getAsLong());
     if (second != windowSecond) {
       windowSecond = second;
       countsByPrefix.clear();
     }
-    return countsByPrefix.merge(prefix, 1, Integer::sum) > limit;
+    int admittedCount = Math.max(0, Math.min(count, limit - countsByPrefix.getOrDefault(prefix, 0)));
+    countsByPrefix.merge(prefix, admittedCount, Integer::sum);
+    return admittedCount;
   }
 }

@@ -1,10 +1,11 @@
 package io.tablelog.simulator.s3;
 
+import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaders;
-import io.tablelog.simulator.fault.FaultInjector;
-import io.tablelog.simulator.fault.RequestKind;
+import io.tablelog.simulator.fault.PrefixLimits;
 import io.tablelog.simulator.http.HttpDates;
 import io.tablelog.simulator.http.Response;
 import io.tablelog.simulator.object.ObjectName;
@@ -25,10 +26,10 @@ final class ObjectHandlers {
   private static final String OVERRIDE_PREFIX = "response-";
 
   private final ObjectService service;
-  private final FaultInjector injector;
+  private final PrefixLimits limits;
 
-  ObjectHandlers(ObjectService service, FaultInjector injector) {
-    this.injector = injector;
+  ObjectHandlers(ObjectService service, PrefixLimits limits) {
+    this.limits = limits;
     this.service = service;
   }
 
@@ -170,24 +171,42 @@ final class ObjectHandlers {
         .thenApply(unused -> Response.createEmpty(204));
   }
 
+  static S3Exception createLimitException() {
+    return S3Error.SLOW_DOWN.createException("The prefix has exceeded its request limit");
+  }
+
   /** Deletes each key on its own, and reports each result in the body. */
   CompletableFuture<Response> deleteObjects(S3Request request, byte[] xml) {
     return completedFuture(xml)
-        .thenComposeAsync(
-            bytes -> deleteListedKeys(request, XmlElement.parseDocument(bytes)),
-            service.bulkExecutor());
+        .thenApplyAsync(XmlElement::parseDocument, service.bulkExecutor())
+        .thenCompose(
+            document ->
+                admitDeletions(document)
+                    .thenComposeAsync(counts -> deleteListedKeys(request, document, counts), service.bulkExecutor()));
   }
 
-  private CompletableFuture<Response> deleteListedKeys(S3Request request, XmlElement document) {
+  /** Yields, for each prefix, how many of the listed keys are within its limit. */
+  private CompletableFuture<Map<String, Integer>> admitDeletions(XmlElement document) {
+    Map<String, Integer> keyCounts = new HashMap<>();
+    for (XmlElement object : document.getRequiredChildren("Object", MAX_DELETE_KEY_COUNT)) {
+      keyCounts.merge(PrefixLimits.getPrefix(object.getText("Key")), 1, Integer::sum);
+    }
+    Map<String, Integer> admittedCounts = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            keyCounts.entrySet().stream()
+                .map(entry -> limits.admitOperations(new PrefixLimits.Demand(entry.getKey(), /* isWrite= */ true, entry.getValue()))
+                            .thenAccept(count -> admittedCounts.put(entry.getKey(), count)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> admittedCounts);
+  }
+
+  private CompletableFuture<Response> deleteListedKeys(S3Request request, XmlElement document, Map<String, Integer> admittedCounts) {
     Map<ObjectName, Precondition> targets = new LinkedHashMap<>();
     Map<ObjectName, CompletableFuture<Void>> deletions = new LinkedHashMap<>();
     for (XmlElement object : document.getRequiredChildren("Object", MAX_DELETE_KEY_COUNT)) {
       ObjectName name = new ObjectName(request.name().bucket(), object.getText("Key"));
-      if (injector.exceedsProfileLimit(RequestKind.DELETE, name.key())) {
-        deletions.put(
-            name,
-            CompletableFuture.failedFuture(
-                S3Error.SLOW_DOWN.createException("The prefix has exceeded its write limit")));
+      if (admittedCounts.merge(PrefixLimits.getPrefix(name.key()), -1, Integer::sum) < 0) {
+        deletions.put(name, CompletableFuture.failedFuture(createLimitException()));
       } else {
         targets.put(name, new Precondition(object.findText("ETag").orElse(null), null));
       }

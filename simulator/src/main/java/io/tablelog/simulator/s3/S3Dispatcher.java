@@ -3,7 +3,7 @@ package io.tablelog.simulator.s3;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tablelog.simulator.fault.FaultInjector;
+import io.tablelog.simulator.fault.PrefixLimits;
 import io.tablelog.simulator.http.Response;
 import io.tablelog.simulator.object.Buckets;
 import io.tablelog.simulator.object.ObjectService;
@@ -16,9 +16,9 @@ final class S3Dispatcher {
   private final ListHandlers listings;
   private final MultipartHandlers uploads;
 
-  S3Dispatcher(ObjectService service, FaultInjector injector) {
+  S3Dispatcher(ObjectService service, PrefixLimits limits) {
     buckets = service.buckets();
-    objects = new ObjectHandlers(service, injector);
+    objects = new ObjectHandlers(service, limits);
     listings = new ListHandlers(service);
     uploads = new MultipartHandlers(service, objects);
   }

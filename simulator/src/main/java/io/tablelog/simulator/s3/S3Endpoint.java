@@ -1,5 +1,7 @@
 package io.tablelog.simulator.s3;
 
+import io.tablelog.simulator.fault.PrefixLimits;
+import io.tablelog.simulator.fault.RequestKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.channel.EventLoop;
@@ -17,10 +19,12 @@ public final class S3Endpoint {
   private final ObjectService service;
   private final S3Dispatcher dispatcher;
   private final FaultInjector injector;
+  private final PrefixLimits limits;
 
-  public S3Endpoint(ObjectService service, FaultInjector injector) {
+  public S3Endpoint(ObjectService service, FaultInjector injector, PrefixLimits limits) {
     this.service = service;
-    this.dispatcher = new S3Dispatcher(service, injector);
+    this.dispatcher = new S3Dispatcher(service, limits);
+    this.limits = limits;
     this.injector = injector;
   }
 
@@ -28,12 +32,12 @@ public final class S3Endpoint {
     try {
       S3Request request = S3Request.parseRequest(head);
       Operation operation = Operation.selectOperation(request);
-      String key = request.name().key();
-      RequestPlan plan =
-          injector.planRequest(
-              operation.getKind(request), key.isEmpty() ? request.getParameter("prefix") : key);
+      RequestKind kind = operation.getKind(request);
+      String key = request.name().key().isEmpty() ? request.getParameter("prefix") : request.name().key();
+      PrefixLimits.Demand demand = new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 1);
       return new S3Exchange(
-          plan,
+          injector.planRequest(kind, key),
+          limits.admitOperations(demand).thenApply(admittedCount -> admittedCount > 0),
           new RequestBody(request, operation, service.blobStore()),
           content -> dispatcher.executeRequest(operation, request, content),
           eventLoop);

@@ -25,6 +25,7 @@ final class S3Exchange implements Exchange {
 
   private final long arrivalNanos = System.nanoTime();
   private final RequestPlan plan;
+  private final CompletableFuture<Boolean> admission;
   private final RequestBody body;
   private final Function<RequestBody.Content, CompletableFuture<Response>> operation;
   private final EventLoop eventLoop;
@@ -32,10 +33,12 @@ final class S3Exchange implements Exchange {
 
   S3Exchange(
       RequestPlan plan,
+      CompletableFuture<Boolean> admission,
       RequestBody body,
       Function<RequestBody.Content, CompletableFuture<Response>> operation,
       EventLoop eventLoop) {
     this.plan = plan;
+    this.admission = admission;
     this.body = body;
     this.operation = operation;
     this.eventLoop = eventLoop;
@@ -100,6 +103,12 @@ final class S3Exchange implements Exchange {
         completedFuture(body).thenCompose(RequestBody::finishContent);
     body.releaseBuffers();
     return content
+        .thenCombine(admission, (verified, isAdmitted) -> {
+          if (!isAdmitted) {
+            throw ObjectHandlers.createLimitException();
+          }
+          return verified;
+        })
         .whenComplete(
             (verified, failure) -> {
               if (failure != null) {

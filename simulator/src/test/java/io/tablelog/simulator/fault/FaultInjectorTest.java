@@ -10,18 +10,16 @@ import org.junit.jupiter.api.Test;
 class FaultInjectorTest {
   private final AtomicLong nanoTime = new AtomicLong();
   private final FaultInjector injector =
-      new FaultInjector(LatencyProfile.S3_THROTTLED, 2, nanoTime::get);
+      new FaultInjector(LatencyProfile.S3_THROTTLED, nanoTime::get);
 
   @Test
-  void limitsWritesAndReadsOfEachPrefixToTheShareOfOneNode() {
-    assertThat(countAccepted(RequestKind.PUT, "a/table/data")).isEqualTo(1750);
+  void limitsWritesAndReadsOfEachPrefix() {
+    assertThat(countAccepted(RequestKind.PUT, "a/table/data")).isEqualTo(3500);
     assertThat(countAccepted(RequestKind.CONDITIONAL_PUT, "a/table/log")).isZero();
-    assertThat(countAccepted(RequestKind.GET, "a/table/log")).isEqualTo(2750);
-    assertThat(countAccepted(RequestKind.DELETE, "b/key")).isEqualTo(1750);
+    assertThat(countAccepted(RequestKind.GET, "a/table/log")).isEqualTo(5500);
+    assertThat(countAccepted(RequestKind.DELETE, "b/key")).isEqualTo(3500);
     nanoTime.set(1_000_000_000);
-    assertThat(countAccepted(RequestKind.PUT, "a/key")).isEqualTo(1750);
-    injector.setProfile(LatencyProfile.S3_STANDARD);
-    assertThat(countAccepted(RequestKind.PUT, "a/key")).isEqualTo(10_000);
+    assertThat(countAccepted(RequestKind.PUT, "a/key")).isEqualTo(3500);
   }
 
   @Test
@@ -35,10 +33,8 @@ class FaultInjectorTest {
     assertThat(fractions.getMax()).isBetween(0.99, 1.0);
   }
 
-  private long countAccepted(RequestKind kind, String key) {
-    return planRequests(kind, key)
-        .filter(plan -> plan.outcome() == RequestPlan.Outcome.NORMAL)
-        .count();
+  private int countAccepted(RequestKind kind, String key) {
+    return injector.admitOperations(new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 10_000));
   }
 
   private Stream<RequestPlan> planRequests(RequestKind kind, String key) {
