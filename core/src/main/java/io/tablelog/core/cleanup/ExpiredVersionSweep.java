@@ -32,6 +32,7 @@ final class ExpiredVersionSweep {
   private final CleanupSnapshot snapshot;
   private final FullSweep fullSweep;
   private final RetainedVectors retainedVectors;
+  private final StepDeletions fileDeletions;
   private final Retention start;
   private final long maxStepCount;
   private final Queue<CompletableFuture<Void>> runningSteps = new ArrayDeque<>();
@@ -50,6 +51,7 @@ final class ExpiredVersionSweep {
     this.snapshot = snapshot;
     this.fullSweep = fullSweep;
     this.retainedVectors = new RetainedVectors(context, snapshot);
+    this.fileDeletions = new StepDeletions(context, snapshot.retention());
     this.start = snapshot.getProgress().getDeletedThrough();
     long cacheByteCount = context.engine().getParts().getCache().getMaxByteCount();
     this.maxStepCount =
@@ -114,8 +116,8 @@ final class ExpiredVersionSweep {
     // A drop does not list the files that it removes.
     long sweepVersion = dropVersion;
     deletion =
-        step.removedFiles()
-            .deleteFiles()
+        fileDeletions
+            .addStep(through, step.removedFiles().findGarbage())
             .thenCompose(unused -> checkpoints.deleteParts())
             .runAfterBoth(deletion, () -> {})
             .thenCompose(unused -> checkpoints.deleteManifests())

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 
 /** Deletes and counts the garbage of one pass. In a dry run it only counts. Thread-safe. */
@@ -36,10 +35,6 @@ final class ObjectDeleter {
   /** Later phases of a dry run find the objects that earlier phases would have deleted. */
   private final Set<String> dryRunKeys = new HashSet<>();
 
-  /** Completes when all deletions of removed files that were requested so far have ended. */
-  private final AtomicReference<CompletableFuture<Void>> lastFileDeletion =
-      new AtomicReference<>(CompletableFuture.completedFuture(null));
-
   private long byteCount;
   private long expiredLeaseCount;
 
@@ -60,16 +55,11 @@ final class ObjectDeleter {
   CompletableFuture<Void> deleteObjects(Kind kind, Map<String, Long> byteCountsByKey) {
     byteCountsByKey.forEach((key, size) -> countObject(kind, key, size));
     List<String> keys = dryRun ? List.of() : List.copyOf(byteCountsByKey.keySet());
-    if (kind != Kind.REMOVED_FILE) {
-      return deleteKeys(keys);
-    }
-    // Overlapping steps that shared a throttled store would all finish, and be recorded, at the
-    // end.
-    CompletableFuture<Void> ended = new CompletableFuture<>();
-    return lastFileDeletion
-        .getAndSet(ended)
-        .thenCompose(unused -> deleteKeys(keys))
-        .whenComplete((unused, failure) -> ended.complete(null));
+    return Futures.mapConcurrently(
+            Lists.partition(keys, KEYS_PER_REQUEST),
+            CleanupContext.CONCURRENCY,
+            store::deleteObjects)
+        .thenAccept(unused -> {});
   }
 
   synchronized void countExpiredLeases(int count) {
@@ -86,14 +76,6 @@ final class ObjectDeleter {
         counts[Kind.CHECKPOINT_PART.ordinal()],
         byteCount,
         List.copyOf(sampleKeys));
-  }
-
-  private CompletableFuture<Void> deleteKeys(List<String> keys) {
-    return Futures.mapConcurrently(
-            Lists.partition(keys, KEYS_PER_REQUEST),
-            CleanupContext.CONCURRENCY,
-            store::deleteObjects)
-        .thenAccept(unused -> {});
   }
 
   private synchronized void countObject(Kind kind, String key, long objectByteCount) {

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Collects the files and vectors that entries removed, and deletes the objects that no retained
+ * Collects the files and vectors that entries removed, and finds the objects that no retained
  * version uses.
  */
 final class RemovedFiles {
@@ -57,11 +57,12 @@ final class RemovedFiles {
     }
   }
 
-  /** Deletes the files of all added removals. */
-  CompletableFuture<Void> deleteFiles() {
+  /** Yields the byte count of each object that the added removals leave unused, by key. */
+  CompletableFuture<Map<String, Long>> findGarbage() {
     return CleanupContext.runInOrder(unloadedEntries, this::loadEntry)
         .thenRun(unloadedEntries::clear)
-        .thenCompose(unused -> removalsByPath.isEmpty() ? completedFuture(null) : deleteLoaded());
+        .thenCompose(unused -> removalsByPath.isEmpty() ? completedFuture(null) : excludeUsedObjects())
+        .thenApply(unused -> Maps.transformValues(removalsByPath, Removal::byteCount));
   }
 
   /** A file whose vector or lineage {@code entry} replaces stays live. */
@@ -93,17 +94,9 @@ final class RemovedFiles {
                     vector.path(), new Removal(version, vector.byteCount(), /* isVector= */ true)));
   }
 
-  private CompletableFuture<Void> deleteLoaded() {
+  private CompletableFuture<Void> excludeUsedObjects() {
     return CleanupContext.runInOrder(restoreSequences, this::excludeRestoredFiles)
-        .thenCompose(unused -> excludeRetainedVectors())
-        .thenCompose(
-            unused ->
-                context
-                    .deleter()
-                    .deleteObjects(
-                        ObjectDeleter.Kind.REMOVED_FILE,
-                        Maps.transformValues(removalsByPath, Removal::byteCount)))
-        .thenRun(removalsByPath::clear);
+        .thenCompose(unused -> excludeRetainedVectors());
   }
 
   private CompletableFuture<Void> excludeRetainedVectors() {
