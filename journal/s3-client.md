@@ -56,6 +56,27 @@ The existing failure tests, and the new ones, found these.
 
 MinIO showed two differences from Amazon's documentation: it ignores `If-Match` for an absent key, and it applies a policy's encryption condition to the parts of an upload.
 
+The first cannot undo an erasure. Only log objects and log packs are replaced, and neither is ever deleted, not even with a dropped table. The simulation checks that on every deletion,
+and its store now ignores the condition as MinIO does.
+
+## Settings that were ignored
+
+A model-made review compared the translation of `fs.s3a` settings with the constants of `hadoop-aws` 3.5.0. Each of these used another identity or encryption without an error.
+
+| Case | Now |
+|---|---|
+| A Spark session's settings, and any change after a catalog's first use | The driver keeps a connection for each distinct set of settings. |
+| A provider list without a source that Tablelog found first, such as a pod's web identity | The list selects the sources. Hadoop's default list does not, because it would exclude profiles and web identities in every Spark job. |
+| A custom provider, signer or delegation token | Refused. The class implements the cluster's AWS SDK, and ours is relocated, so loading it would need a reflective adapter for each SDK version. |
+| An algorithm from S3A with a KMS key from a variable, or the reverse | They are combined. Before, the account's default key was used. |
+| A bucket's own credential store; Presto's spellings in Flink | Honoured |
+| A DataStream job's settings | Refused at submission, because the builder reads the table before it sees the job. |
+
+The SDK's profile provider accepts no HTTP client, and its own ignores `HTTPS_PROXY`. A system property or a service provider would have changed the application's other clients too,
+so `ProfileCredentials` follows `role_arn` and SSO itself, and leaves keys and processes to the SDK.
+
+The same review checked the failure tests that changed with the client. The test of Amazon's addresses had been deleted. Restored, it failed: the SDK's legacy mode sends `us-east-1` to the global endpoint.
+
 ## The first decision: a handwritten client
 
 ### Problem

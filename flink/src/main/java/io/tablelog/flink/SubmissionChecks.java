@@ -23,6 +23,7 @@ final class SubmissionChecks {
   static void checkJob(DataStream<?> input, SinkSettings settings) {
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
     ReadableConfig configuration = environment.getConfiguration();
+    FileSystemSettings.checkSettingsApplied(configuration, settings.connection());
     if (configuration.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH) {
       return;
     }

@@ -131,7 +131,7 @@ public abstract class TablelogSink implements Sink<Row> {
     SinkSettings loadSettings() {
       Map<String, String> variables =
           new HashMap<>(
-              FileSystemSettings.readS3aSettings(GlobalConfiguration.loadConfiguration()));
+              FileSystemSettings.readInstallationSettings());
       variables.putAll(s3aSettings);
       variables.putAll(environment);
       TableConnection connection =

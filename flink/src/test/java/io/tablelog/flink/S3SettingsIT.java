@@ -1,5 +1,11 @@
 package io.tablelog.flink;
 
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.apache.flink.types.Row;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.client.Catalog;
@@ -24,19 +30,35 @@ class S3SettingsIT extends FlinkFixture {
                 .setEnvironment(minio.createEnvironment())
                 .build()) {
       Table table = remote.createTable("t", TableDefinition.parseText("id bigint, p string", "p"));
-      TableEnvironment tables = TableEnvironment.create(createConfiguration());
+      Configuration clusterConfiguration = createConfiguration();
+      clusterConfiguration.setString("s3.access-key", MinioServer.ACCESS_KEY_ID);
+      TableEnvironment tables = StreamTableEnvironment.create(StreamExecutionEnvironment.createLocalEnvironment(clusterConfiguration));
       tables
           .getConfig()
           .set("parallelism.default", "2")
           .set("fs.s3a.bucket." + MinioServer.BUCKET + ".endpoint", minio.getEndpoint().toString())
           .set("s3.endpoint.region", "us-east-1")
-          .set("s3.access-key", MinioServer.ACCESS_KEY_ID)
           .set("s3.secret-key", MinioServer.SECRET_ACCESS_KEY);
       tables.executeSql(
           "CREATE TABLE t (id BIGINT, p STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s')"
               .formatted(WAREHOUSE));
       tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
       assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
+      checkJobSettings(TablelogSink.builder(WAREHOUSE, "t").setEnvironment(minio.createEnvironment()));
+      assertThat(table.getSnapshot().getRowCount()).isEqualTo(2);
     }
+  }
+
+  private static void checkJobSettings(TablelogSink.Builder sink) throws Exception {
+    Map<String, String> settings = Map.of("s3.sse.enabled", "true");
+    assertThatThrownBy(() -> writeRow(createEnvironment(settings), sink))
+        .hasStackTraceContaining("lacks the job's S3 settings [fs.s3a.encryption.algorithm]");
+    StreamExecutionEnvironment environment = createEnvironment(settings);
+    writeRow(environment, sink.setConfiguration(environment.getConfiguration()));
+  }
+
+  private static void writeRow(StreamExecutionEnvironment environment, TablelogSink.Builder sink) throws Exception {
+    environment.fromData(Row.of(2L, "a")).sinkTo(sink.build()).uid("sink");
+    environment.execute();
   }
 }

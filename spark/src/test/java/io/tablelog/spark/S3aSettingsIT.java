@@ -1,5 +1,7 @@
 package io.tablelog.spark;
 
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.spark.session.DriverResources;
@@ -60,9 +62,30 @@ class S3aSettingsIT extends SparkFixture {
           "CREATE TABLE s3a.default.t AS SELECT id FROM range(3)",
           "UPDATE s3a.default.t SET id = 10 WHERE id = 1");
       assertThat(queryRows("SELECT sum(id) FROM s3a.default.t")).containsExactly("12");
+      checkSessionSettings();
       DriverResources.getCurrent().closeWarehouses();
     } finally {
       hadoop.unset(CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH);
     }
+  }
+
+  /** Settings that change after the catalog's first use apply to the session's next statement. */
+  private void checkSessionSettings() {
+    String insert = "INSERT INTO s3a.default.t VALUES (100)";
+    for (List<String> setting :
+        List.of(
+            List.of(PREFIX + "encryption.algorithm", "NONE", "AccessDenied"),
+            List.of("spark.hadoop." + PREFIX + "access.key", "unknown", "Cannot get S3 credentials"),
+            List.of(PREFIX + "aws.credentials.provider", "com.example.Vault", "com.example.Vault"))) {
+      spark.conf().set(setting.get(0), setting.get(1));
+      assertThatThrownBy(() -> runSql(insert)).hasStackTraceContaining(setting.get(2));
+      spark.conf().unset(setting.get(0));
+    }
+    String storeKey = CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH;
+    spark.conf().set(storeKey, "");
+    assertThatThrownBy(() -> runSql(insert)).hasStackTraceContaining("access key is incomplete");
+    spark.conf().set(PREFIX + "security.credential.provider.path", spark.sparkContext().hadoopConfiguration().get(storeKey));
+    runSql(insert);
+    assertThat(queryRows("SELECT sum(id) FROM s3a.default.t")).containsExactly("112");
   }
 }

@@ -29,7 +29,9 @@ public final class DriverResources extends SparkListener {
   private final SparkContext context;
   private final ListMultimap<Long, Runnable> executionCleanups =
       Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
-  private final Map<Object, Warehouse> warehouses = new ConcurrentHashMap<>();
+  private final Map<WarehouseKey, Warehouse> warehouses = new ConcurrentHashMap<>();
+
+  private record WarehouseKey(Map<String, String> options, Map<String, String> storageSettings) {}
 
   private DriverResources(SparkContext context) {
     this.context = context;
@@ -63,10 +65,14 @@ public final class DriverResources extends SparkListener {
     executionCleanups.put(getExecutionId(), cleanup);
   }
 
-  /** Returns the warehouse for catalog {@code options}. All sessions share its connections. */
+  /**
+   * Returns the warehouse for catalog {@code options} and the active session. Sessions with equal storage settings share its connections.
+   */
   public Warehouse getWarehouse(String catalogName, CaseInsensitiveStringMap options) {
+    Map<String, String> storageSettings = SessionStorageSettings.readSettings(SparkSession.active());
     return warehouses.computeIfAbsent(
-        Map.copyOf(options), key -> Warehouse.openWarehouse(catalogName, options, context));
+        new WarehouseKey(Map.copyOf(options), storageSettings),
+        key -> Warehouse.openWarehouse(catalogName, options, storageSettings, context));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tablelog.spark.session;
 
+import org.slf4j.LoggerFactory;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.s3.S3aSettings;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.apache.hadoop.security.alias.CredentialProviderFactory;
  * @param overrides variables that replace those of the process's environment, and S3A settings
  */
 public record StorageAccess(Map<String, String> overrides) implements Serializable {
+  private static final String STORE_OPTION = "security.credential.provider.path";
   private static final Map<Map<String, String>, FileStores> STORES = new ConcurrentHashMap<>();
 
   public StorageAccess {
@@ -31,7 +33,14 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
       Configuration configuration, Map<String, String> variables) {
     Map<String, String> overrides =
         S3aSettings.selectSettings(configuration.getPropsWithPrefix(S3aSettings.PREFIX));
-    overrides.putAll(readSecrets(configuration));
+    // The secrets replace the paths of their stores, which only Hadoop can read.
+    List<String> pathKeys = overrides.keySet().stream().filter(key -> key.endsWith(STORE_OPTION)).toList();
+    pathKeys.forEach(overrides::remove);
+    overrides.putAll(readSecrets(configuration, CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH));
+    overrides.putAll(readSecrets(configuration, S3aSettings.PREFIX + STORE_OPTION));
+    pathKeys.stream()
+        .filter(key -> key.startsWith(S3aSettings.BUCKET_PREFIX))
+        .forEach(key -> overrides.putAll(readBucketSecrets(configuration, key)));
     overrides.putAll(variables);
     return new StorageAccess(overrides);
   }
@@ -53,16 +62,33 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
     return "StorageAccess" + overrides.keySet();
   }
 
-  /** Reads the S3A settings that are kept in Hadoop's credential stores, such as JCEKS files. */
-  private static Map<String, String> readSecrets(Configuration configuration) {
-    List<String> paths =
-        new ArrayList<>(
-            configuration.getTrimmedStringCollection("fs.s3a.security.credential.provider.path"));
-    paths.addAll(
-        configuration.getTrimmedStringCollection(
-            CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH));
+  /**
+   * Reads the stores of one bucket, whose global aliases apply to that bucket only. The path of an
+   * unreadable store is kept, so that only the use of that bucket fails.
+   */
+  private static Map<String, String> readBucketSecrets(Configuration configuration, String pathKey) {
+    String prefix = pathKey.substring(0, pathKey.length() - STORE_OPTION.length());
+    Map<String, String> secrets = new HashMap<>();
+    try {
+      readSecrets(configuration, pathKey).forEach((alias, secret) -> {
+        if (alias.startsWith(prefix)) {
+          secrets.put(alias, secret);
+        } else if (!alias.startsWith(S3aSettings.BUCKET_PREFIX)) {
+          secrets.putIfAbsent(prefix + alias.substring(S3aSettings.PREFIX.length()), secret);
+        }
+      });
+    } catch (UncheckedIOException e) {
+      LoggerFactory.getLogger(StorageAccess.class).warn("The bucket of {} is unusable", pathKey, e);
+      secrets.put(pathKey, configuration.get(pathKey));
+    }
+    return secrets;
+  }
+
+  /** Reads the S3A settings in the credential stores, such as JCEKS files, that {@code pathKey} lists. */
+  private static Map<String, String> readSecrets(Configuration configuration, String pathKey) {
+    String paths = String.join(",", configuration.getTrimmedStringCollection(pathKey));
     Configuration combined = new Configuration(configuration);
-    combined.set(CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH, String.join(",", paths));
+    combined.set(CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH, paths);
     Map<String, String> secrets = new HashMap<>();
     try {
       for (CredentialProvider provider : CredentialProviderFactory.getProviders(combined)) {

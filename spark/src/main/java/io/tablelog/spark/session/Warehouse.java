@@ -1,5 +1,6 @@
 package io.tablelog.spark.session;
 
+import org.apache.hadoop.conf.Configuration;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
@@ -28,9 +29,11 @@ public final class Warehouse {
   }
 
   static Warehouse openWarehouse(
-      String catalogName, CaseInsensitiveStringMap options, SparkContext context) {
+      String catalogName, CaseInsensitiveStringMap options, Map<String, String> storageSettings, SparkContext context) {
+    Configuration hadoop = new Configuration(context.hadoopConfiguration());
+    storageSettings.forEach(hadoop::set);
     CatalogSettings settings =
-        CatalogSettings.parseSettings(catalogName, options, context.hadoopConfiguration());
+        CatalogSettings.parseSettings(catalogName, options, hadoop);
     return new Warehouse(
         settings.createCatalogBuilder().setOwner("spark " + context.applicationId()).build(),
         settings.storage(),

@@ -1,5 +1,6 @@
 package io.tablelog.storage.s3;
 
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import java.util.List;
 import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -54,6 +55,8 @@ record ClientOptions(
     S3ClientBuilder builder =
         S3Client.builder()
             .region(settings.getRegion())
+            // The legacy mode sends the requests for us-east-1 to the global endpoint.
+            .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(credentials)
             .httpClient(httpClient)
             .overrideConfiguration(overrides.build())

@@ -1,5 +1,6 @@
 package io.tablelog.storage.s3;
 
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.ThrottledException;
 import java.io.FileNotFoundException;
@@ -30,14 +31,11 @@ import software.amazon.awssdk.utils.Lazy;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
 
 /**
- * The credentials of the first configured source, in the order of the AWS SDK's default chain. That
+ * The credentials of the first configured source, by default in the order of the AWS SDK's default chain. That
  * chain hides why a source failed, and continues with another identity; this class reports the
  * failure. Credentials that expire are refreshed by the SDK's providers. Thread-safe.
  */
 final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable {
-  private static final List<String> PROFILE_CREDENTIAL_PROPERTIES =
-      List.of(
-          "aws_access_key_id", "role_arn", "sso_session", "sso_start_url", "credential_process");
   private static final String INSTANCE_ROLE = "the instance role";
 
   private final String name;
@@ -49,34 +47,21 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
     this.provider = new Lazy<>(provider);
   }
 
-  /** Selects the source without a request. {@code httpClient} sends the requests to STS. */
+  /** Selects the source without a request. {@code httpClient} sends the requests to STS and SSO. */
   static CredentialSource selectSource(S3Settings settings, Supplier<SdkHttpClient> httpClient) {
     Variables variables = settings.getVariables();
-    CredentialSource base = selectBaseSource(settings, httpClient);
-    return variables
-        .findValue(Variables.ROLE_ARN)
-        .map(
-            role ->
-                new CredentialSource(
-                    "the role " + role + ", assumed with " + base.name,
-                    () ->
-                        StsAssumeRoleCredentialsProvider.builder()
-                            .stsClient(createStsClient(settings, httpClient.get(), base))
-                            .refreshRequest(
-                                request ->
-                                    request
-                                        .roleArn(role)
-                                        .roleSessionName(getSessionName(variables))
-                                        .externalId(
-                                            variables
-                                                .findValue(Variables.ROLE_EXTERNAL_ID)
-                                                .orElse(null))
-                                        .policy(
-                                            variables
-                                                .findValue(Variables.ROLE_POLICY)
-                                                .orElse(null)))
-                            .build()))
-        .orElse(base);
+    IdentityServices services = new IdentityServices(settings, httpClient);
+    CredentialSource base = selectBaseSource(services);
+    Optional<String> role = variables.findValue(Variables.ROLE_ARN);
+    if (role.isEmpty()) {
+      return base;
+    }
+    return new CredentialSource(
+        "the role " + role.get() + ", assumed with " + base.name,
+        () -> services.createRoleProvider(base, variables.findValue(Variables.ROLE_SESSION_NAME),
+            request -> request.roleArn(role.get())
+                .externalId(variables.findValue(Variables.ROLE_EXTERNAL_ID).orElse(null))
+                .policy(variables.findValue(Variables.ROLE_POLICY).orElse(null))));
   }
 
   /** Describes the source, without a secret. */
@@ -105,93 +90,86 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
     }
   }
 
-  private static CredentialSource selectBaseSource(
-      S3Settings settings, Supplier<SdkHttpClient> httpClient) {
-    Variables variables = settings.getVariables();
-    AwsProfile profile = settings.getProfile();
-    Optional<AwsCredentials> keys = findStaticKeys(variables);
-    if (keys.isPresent()) {
-      return new CredentialSource(
-          "an access key", () -> StaticCredentialsProvider.create(keys.get()));
+  private static CredentialSource selectBaseSource(IdentityServices services) {
+    List<CredentialKind> allKinds = List.of(CredentialKind.values());
+    List<CredentialKind> kinds =
+        services.settings().getVariables().findChoices(Variables.CREDENTIAL_SOURCES, allKinds).orElse(allKinds);
+    for (CredentialKind kind : kinds) {
+      Optional<CredentialSource> source = findSource(kind, services);
+      if (source.isPresent()) {
+        return source.get();
+      }
     }
-    if (System.getProperty("aws.accessKeyId") != null) {
-      return new CredentialSource(
-          "Java system properties", SystemPropertyCredentialsProvider::create);
-    }
+    throw new IllegalArgumentException(
+        "None of the credential sources %s is configured; %s or S3A's credentials providers exclude the others"
+            .formatted(kinds, Variables.CREDENTIAL_SOURCES));
+  }
+
+  /** Returns empty if {@code kind} is not configured. */
+  private static Optional<CredentialSource> findSource(CredentialKind kind, IdentityServices services) {
+    Variables variables = services.settings().getVariables();
+    return switch (kind) {
+      case KEYS -> findStaticKeys(variables)
+          .map(keys -> new CredentialSource("an access key", () -> StaticCredentialsProvider.create(keys)));
+      case SYSTEM_PROPERTIES -> Optional.ofNullable(System.getProperty("aws.accessKeyId"))
+          .map(unused -> new CredentialSource("Java system properties", SystemPropertyCredentialsProvider::create));
+      case WEB_IDENTITY -> findWebIdentity(variables, services);
+      case PROFILE -> findProfile(variables, services);
+      case CONTAINER -> variables
+          .findValue("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
+          .map(unused -> new CredentialSource("the container role", ContainerCredentialsProvider::create));
+      case INSTANCE -> Optional.of(new CredentialSource(INSTANCE_ROLE, () -> createInstanceProvider(variables)));
+    };
+  }
+
+  private static AwsCredentialsProvider createInstanceProvider(Variables variables) {
+    // The default chain also reads this process's variables, which the settings may lack.
+    return variables.findValue(Variables.CREDENTIAL_SOURCES).isPresent()
+        ? InstanceProfileCredentialsProvider.create()
+        : DefaultCredentialsProvider.builder().build();
+  }
+
+  private static Optional<CredentialSource> findWebIdentity(Variables variables, IdentityServices services) {
     Optional<String> tokenFile = variables.findValue("AWS_WEB_IDENTITY_TOKEN_FILE");
     Optional<String> role = variables.findValue("AWS_ROLE_ARN");
-    if (tokenFile.isPresent() && role.isPresent()) {
-      return new CredentialSource(
-          "the web identity role " + role.get(),
-          () ->
-              StsWebIdentityTokenFileCredentialsProvider.builder()
-                  .stsClient(
-                      createStsClient(
-                          settings, httpClient.get(), AnonymousCredentialsProvider.create()))
-                  .roleArn(role.get())
-                  .roleSessionName(getSessionName(variables))
-                  .webIdentityTokenFile(Path.of(tokenFile.get()))
-                  .build());
+    if (tokenFile.isEmpty() || role.isEmpty()) {
+      return Optional.empty();
     }
+    Optional<String> sessionName = variables.findValue(Variables.ROLE_SESSION_NAME);
+    return Optional.of(new CredentialSource("the web identity role " + role.get(),
+        () -> services.createWebIdentityProvider(role.get(), sessionName, Path.of(tokenFile.get()))));
+  }
+
+  private static Optional<CredentialSource> findProfile(Variables variables, IdentityServices services) {
+    AwsProfile profile = services.settings().getProfile();
     if (variables.findValue(Variables.PROFILE).isPresent()
         && profile.files().get().profile(profile.name()).isEmpty()) {
       throw new IllegalArgumentException(
           "AWS_PROFILE=" + profile.name() + " is not in the AWS configuration files");
     }
-    if (PROFILE_CREDENTIAL_PROPERTIES.stream()
-        .anyMatch(property -> profile.findProperty(property).isPresent())) {
-      return new CredentialSource(
-          "the AWS profile " + profile.name(),
-          () ->
-              ProfileCredentialsProvider.builder()
-                  .profileFile(profile.files())
-                  .profileName(profile.name())
-                  .build());
+    if (!ProfileCredentials.hasCredentials(profile)) {
+      return Optional.empty();
     }
-    if (variables
-        .findValue("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
-        .isPresent()) {
-      return new CredentialSource("the container role", ContainerCredentialsProvider::create);
-    }
-    // The default chain also reads this process's variables, which the settings may lack.
-    return new CredentialSource(INSTANCE_ROLE, () -> DefaultCredentialsProvider.builder().build());
+    return Optional.of(new CredentialSource("the AWS profile " + profile.name(),
+        () -> ProfileCredentials.createProvider(profile, services)));
   }
 
   private static Optional<AwsCredentials> findStaticKeys(Variables variables) {
     Optional<String> accessKeyId = variables.findValue(Variables.ACCESS_KEY_ID);
     Optional<String> secretAccessKey = variables.findValue(Variables.SECRET_ACCESS_KEY);
     Optional<String> sessionToken = variables.findValue(Variables.SESSION_TOKEN);
-    if (accessKeyId.isEmpty() || secretAccessKey.isEmpty()) {
+    if (accessKeyId.isEmpty() && secretAccessKey.isEmpty()) {
       return Optional.empty();
+    }
+    if (accessKeyId.isEmpty() || secretAccessKey.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The S3 access key is incomplete: set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or both fs.s3a.access.key and fs.s3a.secret.key");
     }
     return Optional.of(
         sessionToken.isPresent()
             ? AwsSessionCredentials.create(
                 accessKeyId.get(), secretAccessKey.get(), sessionToken.get())
             : AwsBasicCredentials.create(accessKeyId.get(), secretAccessKey.get()));
-  }
-
-  private static String getSessionName(Variables variables) {
-    return variables.findValue(Variables.ROLE_SESSION_NAME).orElse("tablelog");
-  }
-
-  private static StsClient createStsClient(
-      S3Settings settings, SdkHttpClient httpClient, AwsCredentialsProvider credentials) {
-    Variables variables = settings.getVariables();
-    StsClientBuilder builder =
-        StsClient.builder()
-            .httpClient(httpClient)
-            .credentialsProvider(credentials)
-            .region(
-                variables
-                    .findValue(Variables.STS_REGION)
-                    .map(Region::of)
-                    .orElse(settings.getRegion()));
-    variables
-        .findValue(Variables.STS_ENDPOINT, Variables.ENDPOINT)
-        .map(Variables::parseEndpoint)
-        .ifPresent(builder::endpointOverride);
-    return builder.build();
   }
 
   private StorageException convertFailure(RuntimeException failure) {

@@ -1,5 +1,6 @@
 package io.tablelog.storage.s3;
 
+import static io.tablelog.storage.s3.S3aTranslation.addScheme;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,44 +13,23 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
-/**
- * Translates the settings of Hadoop's S3A file system into variables, for one bucket. Related
- * settings are taken together from one source: the {@code fs.s3a.bucket.NAME.*} settings, or else
- * the variables, or else the global {@code fs.s3a.*} settings.
- */
+/** Translates the settings of Hadoop's S3A file system into variables, for one bucket. */
 public final class S3aSettings {
   public static final String PREFIX = "fs.s3a.";
+  public static final String BUCKET_PREFIX = PREFIX + "bucket.";
 
-  private static final String BUCKET_PREFIX = PREFIX + "bucket.";
   private static final Pattern RELEVANT_OPTION =
       Pattern.compile(
-          "bucket\\.|access|secret|session|aws\\.cred|assumed|endpoint|path\\.style|connection\\.ssl|encryption|server-side|proxy|requester|create\\.checksum|acl");
-  private static final String PROVIDERS = "aws.credentials.provider";
-  private static final String ROLE_PROVIDER = "AssumedRoleCredentialProvider";
-  private static final Pattern KEY_PROVIDER =
-      Pattern.compile("(Simple|Temporary)AWSCredentialsProvider");
-
-  /**
-   * The providers of Hadoop and of the AWS SDKs, whose sources {@link CredentialSource} also has.
-   */
-  private static final Pattern STANDARD_PROVIDER =
-      Pattern.compile(
-          "(org\\.apache\\.hadoop\\.fs\\.s3a|com\\.amazonaws\\.auth|software\\.amazon\\.awssdk)\\.(?!.*Anonymous).*");
-
+          "bucket\\.|access|secret|session|aws\\.cred|assumed|endpoint|path\\.style|connection\\.ssl|encryption|server-side|proxy|requester|create\\.checksum|acl"
+ + "|delegation|security|(s3\\.|sts\\.)?signing|http\\.signer|s3\\.client");
   private static final Pattern PUBLIC_AMAZON_HOST =
       Pattern.compile("(https://)?s3([.-][a-z]{2}(-[a-z]+)+-\\d)?\\.amazonaws\\.com(\\.cn)?/?");
   private static final Pattern REGION_IN_HOST =
       Pattern.compile("[.-]([a-z]{2}(-[a-z]+)+-\\d)(\\.vpce)?\\.amazonaws\\.com");
 
-  private final String bucket;
-  private final Variables source;
-  private final Map<String, String> translated;
+  private static final String[] ENDPOINT_VARIABLES = {Variables.S3_ENDPOINT, Variables.ENDPOINTS, Variables.ENDPOINT};
 
-  private S3aSettings(Map<String, String> settings, String bucket) {
-    this.bucket = bucket;
-    this.source = new Variables(settings);
-    this.translated = new HashMap<>(settings);
-  }
+  private S3aSettings() {}
 
   /**
    * Returns the settings that may affect a store, with {@link #PREFIX} added. The environment of
@@ -68,37 +48,41 @@ public final class S3aSettings {
     return settings;
   }
 
-  /** Returns the variables of {@code settings}, together with those that its S3A settings imply. */
+  /**
+   * Returns the variables of {@code settings}, together with those that its S3A settings imply.
+   *
+   * @throws IllegalArgumentException if a setting of the identity, encryption or endpoint is not supported
+   */
   static Map<String, String> translateSettings(Map<String, String> settings, String bucket) {
-    S3aSettings s3a = new S3aSettings(settings, bucket);
-    s3a.translateCredentials();
-    s3a.translateEndpoint();
-    s3a.translateEncryption();
-    s3a.translateProxy();
+    S3aTranslation s3a = new S3aTranslation(settings, bucket);
+    S3aCredentials.translateCredentials(s3a);
+    translateEndpoint(s3a);
+    translateEncryption(s3a);
+    translateProxy(s3a);
     s3a.translateOption("requester.pays.enabled", Variables.REQUESTER_PAYS, value -> value);
     s3a.translateOption(
         "create.checksum.algorithm",
         Variables.CHECKSUM,
         value -> value.replace("_", "").replaceFirst("(?i)none", ""));
     s3a.translateOption("accesspoint.arn", Variables.ACCESS_POINTS, arn -> bucket + "=" + arn);
+    if (s3a.isEnabled("accesspoint.required", false)
+        && s3a.findVariable(Variables.ACCESS_POINTS).stream()
+            .flatMap(entries -> Stream.of(entries.split(",")))
+            .noneMatch(entry -> entry.strip().startsWith(bucket + "="))) {
+      throw new IllegalArgumentException(
+          "fs.s3a.accesspoint.required=true requires the setting %s%s.accesspoint.arn".formatted(BUCKET_PREFIX, bucket));
+    }
     // Hadoop also accepts the names of the first SDK, such as BucketOwnerFullControl.
     s3a.translateOption(
         "acl.default", Variables.ACL, name -> name.replaceAll("([a-z])([A-Z])", "$1-$2"));
-    return s3a.translated;
+    return s3a.getVariables();
   }
 
   /**
    * Returns {@code settings} with the global S3A settings repeated for {@code bucket}, so that they
    * override variables as they do in Hadoop.
-   *
-   * @throws IllegalArgumentException if Hadoop would take credentials from a custom class
    */
   static Map<String, String> prioritizeSettings(Map<String, String> settings, String bucket) {
-    List<String> customProviders = new S3aSettings(settings, bucket).listCustomProviders();
-    if (!customProviders.isEmpty()) {
-      throw new IllegalArgumentException(
-          "The credentials providers " + customProviders + " are not supported");
-    }
     Map<String, String> prioritized = new HashMap<>(settings);
     // These variables describe the warehouse, and Hadoop does not read them.
     prioritized.keySet().removeIf(name -> name.startsWith("TABLELOG_"));
@@ -112,162 +96,75 @@ public final class S3aSettings {
     return prioritized;
   }
 
-  private void translateCredentials() {
-    boolean usesKeys =
-        findSourceProviders().map(names -> KEY_PROVIDER.matcher(names).find()).orElse(true);
-    if (usesKeys
-        && selectGroup(List.of("access.key"), Variables.ACCESS_KEY_ID, Variables.PROFILE)) {
-      copyOption("access.key", Variables.ACCESS_KEY_ID);
-      copyOption("secret.key", Variables.SECRET_ACCESS_KEY);
-      copyOption("session.token", Variables.SESSION_TOKEN);
-    }
-    if (assumesRole() && selectGroup(List.of("assumed.role.arn"), Variables.ROLE_ARN)) {
-      copyOption("assumed.role.arn", Variables.ROLE_ARN);
-      copyOption("assumed.role.session.name", Variables.ROLE_SESSION_NAME);
-      copyOption("assumed.role.external.id", Variables.ROLE_EXTERNAL_ID);
-      copyOption("assumed.role.policy", Variables.ROLE_POLICY);
-      copyOption("assumed.role.sts.endpoint.region", Variables.STS_REGION);
-      translateOption(
-          "assumed.role.sts.endpoint", Variables.STS_ENDPOINT, host -> addScheme(host, true));
-    }
-    if (!listCustomProviders().isEmpty()) {
-      LoggerFactory.getLogger(S3aSettings.class)
-          .warn(
-              "Tablelog cannot load the credentials providers {}; it uses the standard sources for bucket {}",
-              listCustomProviders(),
-              bucket);
-    }
-  }
-
-  private boolean assumesRole() {
-    return findOption(PROVIDERS).filter(names -> names.contains(ROLE_PROVIDER)).isPresent();
-  }
-
-  private Optional<String> findSourceProviders() {
-    return findOption(assumesRole() ? "assumed.role.credentials.provider" : PROVIDERS);
-  }
-
-  private List<String> listCustomProviders() {
-    return findSourceProviders().stream()
-        .flatMap(names -> Arrays.stream(names.split("[,\\s]+")))
-        .filter(name -> !STANDARD_PROVIDER.matcher(name).matches())
-        .toList();
-  }
-
-  private void translateEndpoint() {
-    if (selectGroup(
-        List.of("endpoint"), Variables.ENDPOINTS, Variables.S3_ENDPOINT, Variables.ENDPOINT)) {
-      String host = findOption("endpoint").orElseThrow();
+  private static void translateEndpoint(S3aTranslation s3a) {
+    s3a.refuseOption("endpoint.fips", "false", ENDPOINT_VARIABLES);
+    if (s3a.selectGroup(
+        List.of("endpoint"), ENDPOINT_VARIABLES)) {
+      String host = s3a.findOption("endpoint").orElseThrow();
       if (!PUBLIC_AMAZON_HOST.matcher(host).matches()) {
-        translated.put(
-            Variables.S3_ENDPOINT, addScheme(host, isEnabled("connection.ssl.enabled", true)));
-        translated.put(
-            Variables.PATH_STYLE, Boolean.toString(isEnabled("path.style.access", false)));
+        s3a.setVariable(
+            Variables.S3_ENDPOINT, addScheme(host, s3a.isEnabled("connection.ssl.enabled", true)));
+        s3a.setVariable(
+            Variables.PATH_STYLE, Boolean.toString(s3a.isEnabled("path.style.access", false)));
       }
       Matcher region = REGION_IN_HOST.matcher(host);
       if (region.find()) {
-        translated.put(Variables.REGION, region.group(1));
+        s3a.setVariable(Variables.REGION, region.group(1));
       }
     }
-    if (selectGroup(List.of("endpoint.region"), Variables.REGION, Variables.DEFAULT_REGION)) {
-      copyOption("endpoint.region", Variables.REGION);
+    if (s3a.selectGroup(List.of("endpoint.region"), Variables.REGION, Variables.DEFAULT_REGION)) {
+      s3a.copyOption("endpoint.region", Variables.REGION);
     }
   }
 
-  private void translateEncryption() {
-    String[] algorithmOptions = {"encryption.algorithm", "server-side-encryption-algorithm"};
-    if (selectGroup(List.of(algorithmOptions), Variables.ENCRYPTION)) {
-      String algorithm = findOption(algorithmOptions).orElseThrow();
+  private static void translateEncryption(S3aTranslation s3a) {
+    List<String> algorithmOptions = List.of("encryption.algorithm", "server-side-encryption-algorithm");
+    String algorithm = s3a.findOption(algorithmOptions.toArray(String[]::new)).orElse("");
+    if (s3a.selectGroup(algorithmOptions, Variables.ENCRYPTION)) {
       if (algorithm.matches("(?i)SSE-C|CSE-.*")) {
-        throw new IllegalArgumentException(
-            "fs.s3a.encryption.algorithm=%s is not supported; set %s to SSE-S3, SSE-KMS or NONE for Tablelog"
-                .formatted(algorithm, Variables.ENCRYPTION));
+        throw s3a.createRefusal("encryption.algorithm", algorithm, Variables.ENCRYPTION);
       }
-      translated.put(Variables.ENCRYPTION, algorithm);
-      if (algorithm.matches("(?i).*KMS")) {
-        translated.put(
-            Variables.KMS_KEY_ID,
-            findOption("encryption.key", "server-side-encryption.key").orElse(""));
-        copyOption("encryption.context", Variables.KMS_CONTEXT);
+      s3a.setVariable(Variables.ENCRYPTION, algorithm);
+    }
+    // With another algorithm, the option holds a secret key or a key for client-side encryption.
+    if (s3a.findVariable(Variables.ENCRYPTION).filter(S3aSettings::isKmsAlgorithm).isPresent()
+        && (algorithm.isEmpty() || isKmsAlgorithm(algorithm))) {
+      List<String> keyOptions = List.of("encryption.key", "server-side-encryption.key");
+      if (s3a.selectGroup(keyOptions, Variables.KMS_KEY_ID)) {
+        s3a.setVariable(Variables.KMS_KEY_ID, s3a.findOption(keyOptions.toArray(String[]::new)).orElseThrow());
       }
+      s3a.translateOption("encryption.context", Variables.KMS_CONTEXT, pairs -> pairs);
     }
   }
 
-  private void translateProxy() {
-    if (selectGroup(
+  private static boolean isKmsAlgorithm(String name) {
+    return name.matches("(?i)D?SSE-KMS|aws:kms.*");
+  }
+
+  private static void translateProxy(S3aTranslation s3a) {
+    if (s3a.selectGroup(
         List.of("proxy.host"),
         Variables.HTTP_PROXY,
         Variables.HTTPS_PROXY,
         "http_proxy",
         "https_proxy")) {
+      s3a.refuseOption("proxy.domain", "", Variables.HTTPS_PROXY);
       String userInfo =
-          findOption("proxy.username")
+          s3a.findOption("proxy.username")
               .map(
                   user ->
                       SdkHttpUtils.urlEncode(user)
                           + ":"
-                          + SdkHttpUtils.urlEncode(findOption("proxy.password").orElse(""))
+                          + SdkHttpUtils.urlEncode(s3a.findOption("proxy.password").orElse(""))
                           + "@")
               .orElse("");
       String authority =
           userInfo
-              + findOption("proxy.host").orElseThrow()
-              + findOption("proxy.port").map(port -> ":" + port).orElse("");
-      translated.put(
-          Variables.HTTP_PROXY, addScheme(authority, isEnabled("proxy.ssl.enabled", false)));
+              + s3a.findOption("proxy.host").orElseThrow()
+              + s3a.findOption("proxy.port").map(port -> ":" + port).orElse("");
+      s3a.setVariable(
+          Variables.HTTP_PROXY, addScheme(authority, s3a.isEnabled("proxy.ssl.enabled", false)));
     }
   }
 
-  /**
-   * Returns whether one of {@code options} is set and has priority over {@code variables}, and if
-   * so, removes those variables.
-   */
-  private boolean selectGroup(List<String> options, String... variables) {
-    boolean isSelected =
-        options.stream()
-            .anyMatch(
-                option ->
-                    source.findValue(getBucketKey(option)).isPresent()
-                        || (source.findValue(PREFIX + option).isPresent()
-                            && source.findValue(variables).isEmpty()));
-    if (isSelected) {
-      List.of(variables).forEach(translated::remove);
-    }
-    return isSelected;
-  }
-
-  private void translateOption(String option, String variable, UnaryOperator<String> conversion) {
-    if (selectGroup(List.of(option), variable)) {
-      translated.put(variable, conversion.apply(findOption(option).orElseThrow()));
-    }
-  }
-
-  private void copyOption(String option, String variable) {
-    translated.put(variable, findOption(option).orElse(""));
-  }
-
-  /**
-   * Returns the bucket's value of any of the synonymous {@code options}, or else the global one.
-   */
-  private Optional<String> findOption(String... options) {
-    return source.findValue(
-        Stream.concat(
-                Stream.of(options).map(this::getBucketKey), Stream.of(options).map(PREFIX::concat))
-            .toArray(String[]::new));
-  }
-
-  private boolean isEnabled(String option, boolean defaultValue) {
-    return source
-        .findBoolean(getBucketKey(option))
-        .or(() -> source.findBoolean(PREFIX + option))
-        .orElse(defaultValue);
-  }
-
-  private String getBucketKey(String option) {
-    return BUCKET_PREFIX + bucket + "." + option;
-  }
-
-  private static String addScheme(String address, boolean usesTls) {
-    return address.contains("://") ? address : (usesTls ? "https://" : "http://") + address;
-  }
 }

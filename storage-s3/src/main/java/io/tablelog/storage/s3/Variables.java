@@ -1,5 +1,6 @@
 package io.tablelog.storage.s3;
 
+import java.util.Arrays;
 import java.net.URI;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +13,7 @@ final class Variables {
   static final String SECRET_ACCESS_KEY = "AWS_SECRET_ACCESS_KEY";
   static final String SESSION_TOKEN = "AWS_SESSION_TOKEN";
   static final String PROFILE = "AWS_PROFILE";
+  static final String CREDENTIAL_SOURCES = "TABLELOG_S3_CREDENTIAL_SOURCES";
   static final String REGION = "AWS_REGION";
   static final String DEFAULT_REGION = "AWS_DEFAULT_REGION";
   static final String ENDPOINTS = "TABLELOG_S3_ENDPOINTS";
@@ -57,17 +59,20 @@ final class Variables {
 
   /** Returns the element of {@code choices} whose text equals the variable's value in any case. */
   <T> Optional<T> findChoice(String name, Collection<T> choices) {
+    return findValue(name).map(value -> parseChoice(name, value, choices));
+  }
+
+  /** The counterpart of {@link #findChoice} for a comma-separated list. */
+  <T> Optional<List<T>> findChoices(String name, Collection<T> choices) {
     return findValue(name)
-        .map(
-            value ->
-                choices.stream()
-                    .filter(choice -> value.equalsIgnoreCase(choice.toString()))
-                    .findFirst()
-                    .orElseThrow(
-                        () ->
-                            new IllegalArgumentException(
-                                "%s=%s is not supported; expected one of %s"
-                                    .formatted(name, value, choices))));
+        .map(text -> Arrays.stream(text.split(",")).map(value -> parseChoice(name, value.strip(), choices)).toList());
+  }
+
+  private static <T> T parseChoice(String name, String value, Collection<T> choices) {
+    return choices.stream()
+        .filter(choice -> value.equalsIgnoreCase(choice.toString()))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("%s=%s is not supported; expected one of %s".formatted(name, value, choices)));
   }
 
   /** Parses the base URL of a service. */

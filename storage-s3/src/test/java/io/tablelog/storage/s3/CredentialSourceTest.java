@@ -1,5 +1,7 @@
 package io.tablelog.storage.s3;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -129,31 +131,46 @@ class CredentialSourceTest {
         .hasMessageContaining("AWS_PROFILE=absent");
   }
 
-  @Test
-  void assumesRoleOfProfile() throws Exception {
-    writeFile(".aws/config", "[default]\nsource_profile=user\nrole_arn=" + ROLE);
+  @ParameterizedTest
+  @CsvSource({"source_profile=user, ExternalId=partner", "web_identity_token_file=HOME/token, WebIdentityToken=web-token"})
+  void assumesRoleOfProfileThroughProxy(String source, String expectedParameter) throws Exception {
+    writeFile("token", "web-token");
+    writeFile(".aws/config", String.join("\n", "[default]", "role_arn=" + ROLE, "external_id=partner", source.replace("HOME", directory.toString())));
     writeFile(
         ".aws/credentials", "[user]\naws_access_key_id=user-key\naws_secret_access_key=secret");
     runWriterProcess();
+    assertThat(identityService.getRequests().get(0).body()).contains(expectedParameter);
     assertSignedWithRole();
   }
 
   @Test
-  void usesCachedTokenOfSsoProfile() throws Exception {
+  void reportsCycleOfSourceProfiles() {
+    Map<String, String> environment = service.createEnvironment();
+    environment.put(Variables.PROFILE, "cycle");
+    environment.put("AWS_CONFIG_FILE", writeFile("config", "[profile cycle]\nsource_profile=cycle\nrole_arn=" + ROLE).toString());
+    try (ObjectStore store = ObjectStores.openStore("s3://bucket", environment)) {
+      assertThatThrownBy(store.getObject("key")::join).hasMessageContaining("forms a cycle");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sso_session, company", "sso_start_url, https://company.invalid/start"})
+  void usesCachedTokenOfSsoProfileThroughProxy(String property, String session) throws Exception {
     writeFile(
         ".aws/config",
         """
         [default]
-        sso_session=company
+        %s=%s
+        sso_region=eu-west-1
         sso_account_id=123456789012
         sso_role_name=writer
         [sso-session company]
         sso_region=eu-west-1
         sso_start_url=https://company.invalid/start
-        """);
+        """.formatted(property, session));
     String cacheName =
         HexFormat.of()
-            .formatHex(MessageDigest.getInstance("SHA-1").digest("company".getBytes(UTF_8)));
+            .formatHex(MessageDigest.getInstance("SHA-1").digest(session.getBytes(UTF_8)));
     writeFile(
         ".aws/sso/cache/" + cacheName + ".json",
         """
@@ -182,7 +199,7 @@ class CredentialSourceTest {
   }
 
   /**
-   * The SDK's profile providers read endpoints and the home directory from the real environment.
+   * The SDK reads the home directory from the real environment. The process gets credentials only if it uses {@code identityService} as its proxy.
    */
   private void runWriterProcess() throws IOException, InterruptedException {
     ProcessBuilder builder =
@@ -193,10 +210,10 @@ class CredentialSourceTest {
                 WriterMain.class.getName())
             .redirectErrorStream(true);
     builder.environment().clear();
-    builder.environment().putAll(identityService.createEnvironment());
+    builder.environment().putAll(service.createEnvironment());
     builder
         .environment()
-        .putAll(Map.of("HOME", directory.toString(), Variables.S3_ENDPOINT, service.getEndpoint()));
+        .putAll(Map.of("HOME", directory.toString(), Variables.HTTPS_PROXY, identityService.getEndpoint()));
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

@@ -72,13 +72,76 @@ class S3aSettingsTest {
         .containsEntry(Variables.ROLE_ARN, "role");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "aws.credentials.provider, com.example.Vault, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "aws.credentials.provider.mapping, a=b, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "delegation.token.binding, com.example.Binding, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "security.credential.provider.path, jceks://file/a, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "access.grants.enabled, true, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "http.signer.enabled, true, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "s3.signing-algorithm, Custom, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "s3.client.factory.impl, com.example.Factory, TABLELOG_S3_CREDENTIAL_SOURCES",
+    "encryption.algorithm, CSE-KMS, TABLELOG_S3_ENCRYPTION",
+    "endpoint.fips, true, AWS_ENDPOINT_URL_S3",
+    "proxy.domain, company, HTTPS_PROXY"
+  })
+  void refusesUnsupportedOptionUnlessVariableOverridesIt(String option, String value, String variable) {
+    Map<String, String> settings = S3aSettings.selectSettings(Map.of(option, value, "proxy.host", "proxy.invalid"));
+    assertThatThrownBy(() -> S3aSettings.translateSettings(settings, "lake"))
+        .hasMessageContainingAll("fs.s3a." + option + "=" + value, variable);
+    settings.put(variable, "override");
+    assertThat(S3aSettings.translateSettings(settings, "lake")).containsEntry(variable, "override");
+    assertThatThrownBy(() -> S3aSettings.translateSettings(S3aSettings.prioritizeSettings(settings, "lake"), "lake"))
+        .hasMessageContaining("fs.s3a.bucket.lake." + option + "=" + value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "access.key, key, fs.s3a.secret.key",
+    "secret.key, secret, fs.s3a.access.key",
+    "accesspoint.required, true, fs.s3a.bucket.lake.accesspoint.arn",
+    "aws.credentials.provider, org.apache.hadoop.fs.s3a.auth.AssumedRoleCredentialProvider, fs.s3a.assumed.role.arn",
+    "aws.credentials.provider, org.apache.hadoop.fs.s3a.SimpleAWSCredentialsProvider, [keys]"
+  })
+  void refusesIncompleteSettings(String option, String value, String expectedMessage) {
+    assertThatThrownBy(() -> selectSource(option, value)).hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.hadoop.fs.s3a.auth.IAMInstanceCredentialsProvider, the instance role",
+    "com.amazonaws.auth.DefaultAWSCredentialsProviderChain, the web identity role pod"
+  })
+  void usesOnlyTheSourcesOfTheListedProviders(String provider, String expectedName) {
+    assertThat(selectSource("aws.credentials.provider", provider).getName()).isEqualTo(expectedName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fs.s3a.encryption.algorithm, TABLELOG_S3_KMS_KEY_ID",
+    "TABLELOG_S3_ENCRYPTION, fs.s3a.bucket.lake.encryption.key"
+  })
+  void combinesAlgorithmAndKmsKeyOfDifferentSources(String algorithmSetting, String keySetting) {
+    assertThat(S3aSettings.translateSettings(Map.of(algorithmSetting, "SSE-KMS", keySetting, "key"), "lake"))
+        .containsEntry(Variables.ENCRYPTION, "SSE-KMS")
+        .containsEntry(Variables.KMS_KEY_ID, "key");
+  }
+
   @Test
-  void refusesToReplaceFileSystemWithCustomCredentialsProvider() {
-    assertThatThrownBy(
-            () ->
-                S3aSettings.prioritizeSettings(
-                    Map.of("fs.s3a.aws.credentials.provider", "com.example.Vault"), "lake"))
-        .hasMessageContaining("com.example.Vault");
+  void neverUsesCustomerKeyAsKmsKey() {
+    Map<String, String> settings =
+        Map.of("fs.s3a.encryption.algorithm", "SSE-C", "fs.s3a.encryption.key", "secret", Variables.ENCRYPTION, "SSE-KMS");
+    assertThat(S3aSettings.translateSettings(settings, "lake")).doesNotContainKey(Variables.KMS_KEY_ID);
+  }
+
+  /** Selects, without a request, the source of a process that also has a web identity. */
+  private static CredentialSource selectSource(String option, String value) {
+    Map<String, String> settings =
+        Map.of("fs.s3a." + option, value, Variables.REGION, "eu-west-1", "AWS_ROLE_ARN", "pod", "AWS_WEB_IDENTITY_TOKEN_FILE", "token");
+    return CredentialSource.selectSource(
+        S3Settings.fromEnvironment(S3aSettings.translateSettings(settings, "lake")),
+        () -> { throw new AssertionError("Selecting a source needs no HTTP client"); });
   }
 
   private static Stream<String> listCredentials(Map<String, String> settings, String bucket) {
