@@ -75,7 +75,8 @@ A model-made review compared the translation of `fs.s3a` settings with the const
 The SDK's profile provider accepts no HTTP client, and its own ignores `HTTPS_PROXY`. A system property or a service provider would have changed the application's other clients too,
 so `ProfileCredentials` follows `role_arn` and SSO itself, and leaves keys and processes to the SDK.
 
-The same review checked the failure tests that changed with the client. The test of Amazon's addresses had been deleted. Restored, it failed: the SDK's legacy mode sends `us-east-1` to the global endpoint.
+The same review checked the failure tests that changed with the client. The test of Amazon's addresses had been deleted. Restored, it failed: the SDK sends `us-east-1` to the global endpoint.
+Its standard defaults mode did not change that, so the client overrides the parameter of the endpoint rules.
 
 ## The first decision: a handwritten client
 

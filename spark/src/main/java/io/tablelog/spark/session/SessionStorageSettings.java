@@ -1,6 +1,11 @@
 package io.tablelog.spark.session;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import io.tablelog.storage.s3.ObjectStores;
 import io.tablelog.storage.s3.S3aSettings;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,35 +14,55 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Reads the Hadoop settings that decide how a session reaches S3. They may change at any time. */
-final class SessionStorageSettings {
+/** The Hadoop settings that decide how a session reaches S3. They may change at any time. */
+record SessionStorageSettings(Map<String, String> applicationValues, Map<String, String> sessionValues) {
   private static final String SPARK_PREFIX = "spark.hadoop.";
   private static final List<String> PREFIXES = List.of(S3aSettings.PREFIX, "hadoop.security.cred");
 
-  private SessionStorageSettings() {}
-
-  /** Returns the application's settings, overridden by those of {@code session}. */
-  static Map<String, String> readSettings(SparkSession session) {
+  static SessionStorageSettings readSettings(SparkSession session) {
     SparkContext context = session.sparkContext();
-    Configuration hadoop = context.hadoopConfiguration();
-    Map<String, String> sessionValues = CollectionConverters.asJava(session.conf().getAll());
-    Map<String, String> settings = new HashMap<>();
+    Map<String, String> sqlValues = CollectionConverters.asJava(session.conf().getAll());
+    Map<String, String> applicationValues = new HashMap<>();
+    Map<String, String> sessionValues = new HashMap<>();
     for (String prefix : PREFIXES) {
-      hadoop.getPropsWithPrefix(prefix).forEach((name, value) -> settings.put(prefix + name, value));
-      sessionValues.forEach(
-          (key, value) -> {
-            // A session inherits the launch values, which the application may have replaced since.
-            if (key.startsWith(SPARK_PREFIX + prefix) && !value.equals(context.conf().get(key, null))) {
-              settings.put(key.substring(SPARK_PREFIX.length()), value);
-            }
-          });
-      sessionValues.forEach(
+      context.hadoopConfiguration().getPropsWithPrefix(prefix).forEach((name, value) -> applicationValues.put(prefix + name, value));
+      sqlValues.forEach(
           (key, value) -> {
             if (key.startsWith(prefix)) {
-              settings.put(key, value);
+              sessionValues.put(key, value);
+            } else if (key.startsWith(SPARK_PREFIX + prefix) && !value.equals(context.conf().get(key, null))) {
+              // Every session inherits the launch values, which are not its own.
+              sessionValues.putIfAbsent(key.substring(SPARK_PREFIX.length()), value);
             }
           });
     }
-    return settings;
+    return new SessionStorageSettings(applicationValues, sessionValues);
+  }
+
+  Configuration createConfiguration(SparkContext context) {
+    Configuration configuration = new Configuration(context.hadoopConfiguration());
+    sessionValues.forEach(configuration::set);
+    return configuration;
+  }
+
+  /** Refuses session settings that a variable of the process, not of the catalog, would override. */
+  void checkPriority(String warehouse, StorageAccess storage) {
+    if (!ObjectStores.isS3Location(warehouse)) {
+      return;
+    }
+    String bucket = Splitter.on('/').splitToList(warehouse).get(2);
+    List<String> variables =
+        new ArrayList<>(S3aSettings.listConflictingVariables(storage.getEnvironment(), sessionValues, bucket));
+    variables.removeAll(storage.overrides().keySet());
+    checkArgument(
+        variables.isEmpty(),
+        "The session's fs.s3a settings contradict the environment variables %s for %s. Set them for the bucket that they describe, as fs.s3a.bucket.NAME.*",
+        variables, warehouse);
+  }
+
+  /** Omits the values, which may be credentials. */
+  @Override
+  public String toString() {
+    return "SessionStorageSettings" + sessionValues.keySet();
   }
 }

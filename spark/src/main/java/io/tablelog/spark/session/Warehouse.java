@@ -29,11 +29,10 @@ public final class Warehouse {
   }
 
   static Warehouse openWarehouse(
-      String catalogName, CaseInsensitiveStringMap options, Map<String, String> storageSettings, SparkContext context) {
-    Configuration hadoop = new Configuration(context.hadoopConfiguration());
-    storageSettings.forEach(hadoop::set);
+      String catalogName, CaseInsensitiveStringMap options, SessionStorageSettings storageSettings, SparkContext context) {
     CatalogSettings settings =
-        CatalogSettings.parseSettings(catalogName, options, hadoop);
+        CatalogSettings.parseSettings(catalogName, options, storageSettings.createConfiguration(context));
+    storageSettings.checkPriority(settings.warehouse(), settings.storage());
     return new Warehouse(
         settings.createCatalogBuilder().setOwner("spark " + context.applicationId()).build(),
         settings.storage(),

@@ -1,6 +1,6 @@
 package io.tablelog.storage.s3;
 
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import java.util.List;
 import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -52,11 +52,12 @@ record ClientOptions(
     if (requesterPays) {
       overrides.putHeader("x-amz-request-payer", "requester");
     }
+    S3EndpointProvider rules = S3EndpointProvider.defaultProvider();
     S3ClientBuilder builder =
         S3Client.builder()
             .region(settings.getRegion())
-            // The legacy mode sends the requests for us-east-1 to the global endpoint.
-            .defaultsMode(DefaultsMode.STANDARD)
+            // By default, the SDK sends the requests for us-east-1 to the global endpoint.
+            .endpointProvider(parameters -> rules.resolveEndpoint(parameters.toBuilder().useGlobalEndpoint(false).build()))
             .credentialsProvider(credentials)
             .httpClient(httpClient)
             .overrideConfiguration(overrides.build())

@@ -91,13 +91,7 @@ final class S3aCredentials {
             .orElse(DEFAULT_PROVIDERS);
     boolean hasVariableKeys = s3a.findVariable(Variables.ACCESS_KEY_ID).isPresent();
     if (!providers.equals(DEFAULT_PROVIDERS) && s3a.hasPriority(option, IDENTITY_VARIABLES)) {
-      s3a.setVariable(
-          Variables.CREDENTIAL_SOURCES,
-          providers.stream()
-              .flatMap(provider -> getKinds(s3a, option, provider).stream())
-              .distinct()
-              .map(CredentialKind::toString)
-              .collect(Collectors.joining(",")));
+      restrictSources(s3a, providers.stream().flatMap(provider -> getKinds(s3a, option, provider).stream()).distinct().toList());
     }
     boolean usesOptionKeys =
         providers.stream()
@@ -108,6 +102,16 @@ final class S3aCredentials {
       s3a.copyOption("access.key", Variables.ACCESS_KEY_ID);
       s3a.copyOption("secret.key", Variables.SECRET_ACCESS_KEY);
       s3a.copyOption("session.token", Variables.SESSION_TOKEN);
+    }
+  }
+
+  private static void restrictSources(S3aTranslation s3a, List<CredentialKind> kinds) {
+    s3a.setVariable(Variables.CREDENTIAL_SOURCES, kinds.stream().map(CredentialKind::toString).collect(Collectors.joining(",")));
+    if (!kinds.contains(KEYS)) {
+      s3a.getVariables().remove(Variables.ACCESS_KEY_ID);
+    }
+    if (!kinds.contains(PROFILE)) {
+      s3a.getVariables().remove(Variables.PROFILE);
     }
   }
 

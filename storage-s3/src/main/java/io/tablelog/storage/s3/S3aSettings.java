@@ -1,5 +1,6 @@
 package io.tablelog.storage.s3;
 
+import java.util.Objects;
 import static io.tablelog.storage.s3.S3aTranslation.addScheme;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -86,14 +87,36 @@ public final class S3aSettings {
     Map<String, String> prioritized = new HashMap<>(settings);
     // These variables describe the warehouse, and Hadoop does not read them.
     prioritized.keySet().removeIf(name -> name.startsWith("TABLELOG_"));
+    convertToBucketSettings(settings, bucket).forEach(prioritized::putIfAbsent);
+    return prioritized;
+  }
+
+  /**
+   * Returns the variables of {@code settings} that override, with another value, any of its S3A settings {@code expectedSettings}.
+   */
+  public static List<String> listConflictingVariables(
+      Map<String, String> settings, Map<String, String> expectedSettings, String bucket) {
+    Map<String, String> prioritized = convertToBucketSettings(expectedSettings, bucket);
+    prioritized.putAll(settings);
+    Map<String, String> actual = translateSettings(settings, bucket);
+    Map<String, String> expected = translateSettings(prioritized, bucket);
+    return settings.keySet().stream()
+        .filter(name -> !Objects.equals(actual.get(name), expected.get(name)))
+        // The three endpoint variables are synonyms.
+        .filter(name -> !Objects.equals(settings.get(name), expected.get(Variables.S3_ENDPOINT)))
+        .sorted()
+        .toList();
+  }
+
+  private static Map<String, String> convertToBucketSettings(Map<String, String> settings, String bucket) {
+    Map<String, String> converted = new HashMap<>();
     settings.forEach(
         (name, value) -> {
           if (name.startsWith(PREFIX) && !name.startsWith(BUCKET_PREFIX)) {
-            prioritized.putIfAbsent(
-                BUCKET_PREFIX + bucket + "." + name.substring(PREFIX.length()), value);
+            converted.put(BUCKET_PREFIX + bucket + "." + name.substring(PREFIX.length()), value);
           }
         });
-    return prioritized;
+    return converted;
   }
 
   private static void translateEndpoint(S3aTranslation s3a) {

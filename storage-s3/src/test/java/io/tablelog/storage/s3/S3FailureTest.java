@@ -201,9 +201,10 @@ class S3FailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"InternalError,1", "NoSuchUpload,2"})
+  @CsvSource({"<Error><Code>InternalError</Code></Error>,1", "<Error><Code>NoSuchUpload</Code></Error>,2",
+"<CompleteMultipartUploadResult/>,1", "' <?xml version=\"1.0\"?> <CompleteMultipartUploadResult/>',1"})
   void completesMultipartUploadAfterErrorBodyAndWhitespace(
-      String code, int expectedStartCount, @TempDir Path directory) throws IOException {
+      String firstBody, int expectedStartCount, @TempDir Path directory) throws IOException {
     AtomicInteger startCount = new AtomicInteger();
     AtomicInteger completionCount = new AtomicInteger();
     URI endpoint =
@@ -219,7 +220,7 @@ class S3FailureTest {
                     "<InitiateMultipartUploadResult><UploadId>%d</UploadId></InitiateMultipartUploadResult>"
                         .formatted(startCount.incrementAndGet()));
               } else if (completionCount.incrementAndGet() == 1) {
-                sendError(exchange, 200, code);
+                sendBody(exchange, 200, firstBody);
               } else {
                 sendBody(
                     exchange,

@@ -128,6 +128,22 @@ class S3aSettingsTest {
         .containsEntry(Variables.KMS_KEY_ID, "key");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "access.key, other, AWS_ACCESS_KEY_ID, key, true",
+    "access.key, key, AWS_ACCESS_KEY_ID, key, false",
+    "bucket.lake.access.key, other, AWS_ACCESS_KEY_ID, key, false",
+    "aws.credentials.provider, com.amazonaws.auth.InstanceProfileCredentialsProvider, AWS_PROFILE, user, true",
+    "encryption.algorithm, SSE-KMS, TABLELOG_S3_ENCRYPTION, NONE, true",
+    "endpoint, http://a.invalid, AWS_ENDPOINT_URL, http://b.invalid, true",
+    "endpoint, http://a.invalid, AWS_ENDPOINT_URL, http://a.invalid, false"
+  })
+  void findsVariableThatContradictsSetting(String option, String value, String variable, String variableValue, boolean isConflict) {
+    Map<String, String> settings = Map.of("fs.s3a." + option, value, variable, variableValue);
+    assertThat(S3aSettings.listConflictingVariables(settings, Map.of("fs.s3a." + option, value), "lake"))
+        .isEqualTo(isConflict ? List.of(variable) : List.of());
+  }
+
   @Test
   void neverUsesCustomerKeyAsKmsKey() {
     Map<String, String> settings =
