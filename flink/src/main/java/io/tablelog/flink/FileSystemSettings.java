@@ -1,18 +1,20 @@
 package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.storage.s3.ObjectStores;
-import org.apache.flink.configuration.GlobalConfiguration;
 import io.tablelog.storage.s3.S3aSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.flink.configuration.GlobalConfiguration;
 import org.apache.flink.configuration.ReadableConfig;
 
 /** Reads the settings of Flink's S3 file systems, Hadoop's and Presto's, as S3A settings. */
 final class FileSystemSettings {
   /** In ascending priority. */
-  private static final List<String> PREFIXES = List.of("presto.s3.", S3aSettings.PREFIX, "s3a.", "s3.");
+  private static final List<String> PREFIXES =
+      List.of("presto.s3.", S3aSettings.PREFIX, "s3a.", "s3.");
 
   private static final Map<String, String> OPTIONS_BY_ALIAS =
       Map.of(
@@ -22,13 +24,20 @@ final class FileSystemSettings {
           "secret.key",
           "path-style-access",
           "path.style.access",
-"credentials-provider", "aws.credentials.provider",
-"iam-role", "assumed.role.arn",
-"iam-role-session-name", "assumed.role.session.name",
-"signer-type", "signing-algorithm",
-"signer-class", "s3.signing-algorithm",
-"ssl.enabled", "connection.ssl.enabled",
-"sse.kms-key-id", "encryption.key");
+          "credentials-provider",
+          "aws.credentials.provider",
+          "iam-role",
+          "assumed.role.arn",
+          "iam-role-session-name",
+          "assumed.role.session.name",
+          "signer-type",
+          "signing-algorithm",
+          "signer-class",
+          "s3.signing-algorithm",
+          "ssl.enabled",
+          "connection.ssl.enabled",
+          "sse.kms-key-id",
+          "encryption.key");
 
   private FileSystemSettings() {}
 

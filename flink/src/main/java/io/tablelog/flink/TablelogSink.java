@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.connector.sink2.Sink;
-import org.apache.flink.configuration.GlobalConfiguration;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
@@ -129,9 +128,7 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     SinkSettings loadSettings() {
-      Map<String, String> variables =
-          new HashMap<>(
-              FileSystemSettings.readInstallationSettings());
+      Map<String, String> variables = new HashMap<>(FileSystemSettings.readInstallationSettings());
       variables.putAll(s3aSettings);
       variables.putAll(environment);
       TableConnection connection =

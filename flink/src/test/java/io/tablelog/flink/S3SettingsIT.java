@@ -1,18 +1,18 @@
 package io.tablelog.flink;
 
-import org.apache.flink.configuration.Configuration;
-import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.apache.flink.types.Row;
-import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.MinioServer;
+import java.util.Map;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
@@ -32,7 +32,9 @@ class S3SettingsIT extends FlinkFixture {
       Table table = remote.createTable("t", TableDefinition.parseText("id bigint, p string", "p"));
       Configuration clusterConfiguration = createConfiguration();
       clusterConfiguration.setString("s3.access-key", MinioServer.ACCESS_KEY_ID);
-      TableEnvironment tables = StreamTableEnvironment.create(StreamExecutionEnvironment.createLocalEnvironment(clusterConfiguration));
+      TableEnvironment tables =
+          StreamTableEnvironment.create(
+              StreamExecutionEnvironment.createLocalEnvironment(clusterConfiguration));
       tables
           .getConfig()
           .set("parallelism.default", "2")
@@ -44,7 +46,8 @@ class S3SettingsIT extends FlinkFixture {
               .formatted(WAREHOUSE));
       tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
       assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
-      checkJobSettings(TablelogSink.builder(WAREHOUSE, "t").setEnvironment(minio.createEnvironment()));
+      checkJobSettings(
+          TablelogSink.builder(WAREHOUSE, "t").setEnvironment(minio.createEnvironment()));
       assertThat(table.getSnapshot().getRowCount()).isEqualTo(2);
     }
   }
@@ -57,7 +60,8 @@ class S3SettingsIT extends FlinkFixture {
     writeRow(environment, sink.setConfiguration(environment.getConfiguration()));
   }
 
-  private static void writeRow(StreamExecutionEnvironment environment, TablelogSink.Builder sink) throws Exception {
+  private static void writeRow(StreamExecutionEnvironment environment, TablelogSink.Builder sink)
+      throws Exception {
     environment.fromData(Row.of(2L, "a")).sinkTo(sink.build()).uid("sink");
     environment.execute();
   }

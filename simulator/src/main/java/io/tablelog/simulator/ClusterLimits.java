@@ -1,7 +1,5 @@
 package io.tablelog.simulator;
 
-import java.util.List;
-import java.net.URI;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
@@ -9,7 +7,9 @@ import io.tablelog.simulator.admin.AdminProtocol;
 import io.tablelog.simulator.fault.FaultInjector;
 import io.tablelog.simulator.fault.LatencyProfile;
 import io.tablelog.simulator.fault.PrefixLimits;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -36,7 +36,8 @@ final class ClusterLimits implements PrefixLimits {
     if (injector.getProfile() != LatencyProfile.S3_THROTTLED) {
       return completedFuture(demand.operationCount());
     }
-    if (nodeIndex == COUNTING_NODE_INDEX || injector.isPartitioned(nodeIndex, COUNTING_NODE_INDEX)) {
+    if (nodeIndex == COUNTING_NODE_INDEX
+        || injector.isPartitioned(nodeIndex, COUNTING_NODE_INDEX)) {
       return completedFuture(injector.admitOperations(demand));
     }
     byte[] request = AdminProtocol.encodeMessage(demand);

@@ -91,7 +91,11 @@ public final class StorageNode implements AutoCloseable {
     ObjectService service =
         ObjectService.createService(
             new Cluster(replicaClients, eventLoops), settings.buckets(), bulkExecutor);
-    s3Endpoint = new S3Endpoint(service, injector, new ClusterLimits(settings.nodeIndex(), settings.endpoints(), injector));
+    s3Endpoint =
+        new S3Endpoint(
+            service,
+            injector,
+            new ClusterLimits(settings.nodeIndex(), settings.endpoints(), injector));
     adminEndpoint = new AdminEndpoint(service, injector, this::getStatus);
   }
 

@@ -40,7 +40,8 @@ class ClusterLimitsTest {
     PrefixLimits limits = new ClusterLimits(1, cluster.getEndpoints(), localInjector);
 
     // The first call of a process may exceed its timeout.
-    assertThat(Stream.generate(() -> limits.admitOperations(demand).join()).limit(100)).contains(3500);
+    assertThat(Stream.generate(() -> limits.admitOperations(demand).join()).limit(100))
+        .contains(3500);
     cluster.stopNode(0);
     assertThat(limits.admitOperations(demand).join()).isZero();
   }

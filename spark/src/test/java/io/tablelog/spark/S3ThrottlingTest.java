@@ -46,13 +46,18 @@ class S3ThrottlingTest extends SparkFixture {
     TaskCounter tasks = new TaskCounter();
     ExecutorService threads = Executors.newCachedThreadPool();
     try (InProcessCluster storage =
-        InProcessCluster.startCluster(1, Files.createDirectory(directory.resolve("storage")), LatencyProfile.NONE, "bucket")) {
+        InProcessCluster.startCluster(
+            1,
+            Files.createDirectory(directory.resolve("storage")),
+            LatencyProfile.NONE,
+            "bucket")) {
       createTable(storage);
       spark.sparkContext().listenerBus().waitUntilEmpty();
       spark.sparkContext().addSparkListener(tasks);
 
       storage.getAdmin().setFaults(Faults.NONE.withPrefixRateLimit("t/data/", 0));
-      Future<List<String>> read = threads.submit(() -> queryRows("SELECT id FROM s3.default.t WHERE id < 2"));
+      Future<List<String>> read =
+          threads.submit(() -> queryRows("SELECT id FROM s3.default.t WHERE id < 2"));
       Future<?> write = threads.submit(() -> runSql("INSERT INTO s3.default.t VALUES (2)"));
       assertThat(tasks.startedTasks.tryAcquire(2, 2, TimeUnit.MINUTES)).isTrue();
       Thread.sleep(THROTTLING_DURATION.toMillis());

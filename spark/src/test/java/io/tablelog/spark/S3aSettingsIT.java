@@ -1,11 +1,11 @@
 package io.tablelog.spark;
 
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.testing.MinioServer;
+import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.security.alias.CredentialProvider;
@@ -75,8 +75,10 @@ class S3aSettingsIT extends SparkFixture {
     for (List<String> setting :
         List.of(
             List.of(PREFIX + "encryption.algorithm", "NONE", "AccessDenied"),
-            List.of("spark.hadoop." + PREFIX + "access.key", "unknown", "Cannot get S3 credentials"),
-            List.of(PREFIX + "aws.credentials.provider", "com.example.Vault", "com.example.Vault"))) {
+            List.of(
+                "spark.hadoop." + PREFIX + "access.key", "unknown", "Cannot get S3 credentials"),
+            List.of(
+                PREFIX + "aws.credentials.provider", "com.example.Vault", "com.example.Vault"))) {
       spark.conf().set(setting.get(0), setting.get(1));
       assertThatThrownBy(() -> runSql(insert)).hasStackTraceContaining(setting.get(2));
       spark.conf().unset(setting.get(0));
@@ -84,7 +86,11 @@ class S3aSettingsIT extends SparkFixture {
     String storeKey = CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH;
     spark.conf().set(storeKey, "");
     assertThatThrownBy(() -> runSql(insert)).hasStackTraceContaining("access key is incomplete");
-    spark.conf().set(PREFIX + "security.credential.provider.path", spark.sparkContext().hadoopConfiguration().get(storeKey));
+    spark
+        .conf()
+        .set(
+            PREFIX + "security.credential.provider.path",
+            spark.sparkContext().hadoopConfiguration().get(storeKey));
     runSql(insert);
     assertThat(queryRows("SELECT sum(id) FROM s3a.default.t")).containsExactly("112");
   }

@@ -104,6 +104,9 @@ final class ChangeIntents {
 
   /** A hash collision between two keys only causes a retry. */
   private String getIntentPrefix(Path target, String tag) {
-    return "intent-" + Integer.toHexString(root.relativize(target).toString().hashCode()) + "-" + tag;
+    return "intent-"
+        + Integer.toHexString(root.relativize(target).toString().hashCode())
+        + "-"
+        + tag;
   }
 }

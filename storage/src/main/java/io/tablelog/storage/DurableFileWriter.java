@@ -1,7 +1,5 @@
 package io.tablelog.storage;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -14,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /** Publishes complete, durable files under a root directory, atomically across processes. */
 final class DurableFileWriter {
@@ -66,7 +66,12 @@ final class DurableFileWriter {
   /** Creates or replaces {@code target} and returns true. */
   boolean replaceFile(Path target, Content content) throws IOException {
     return writeFile(
-        target, content, stagedFile -> { intents.replaceFile(target, stagedFile); return true; });
+        target,
+        content,
+        stagedFile -> {
+          intents.replaceFile(target, stagedFile);
+          return true;
+        });
   }
 
   /**
@@ -76,7 +81,8 @@ final class DurableFileWriter {
     IoOperation<Boolean> condition = () -> hasEtag(target, expectedEtag);
     // The first check avoids revoking other changes, and creating directories, without need.
     return condition.runOperation()
-        && writeFile(target, content, stagedFile -> intents.replaceFileIf(target, stagedFile, condition));
+        && writeFile(
+            target, content, stagedFile -> intents.replaceFileIf(target, stagedFile, condition));
   }
 
   /** Deletes {@code target} if it exists. The caller synchronizes its directory. */
@@ -101,7 +107,8 @@ final class DurableFileWriter {
 
   private static boolean hasEtag(Path file, String etag) throws IOException {
     try {
-      return Files.isRegularFile(file) && StoredObject.computeEtag(Files.readAllBytes(file)).equals(etag);
+      return Files.isRegularFile(file)
+          && StoredObject.computeEtag(Files.readAllBytes(file)).equals(etag);
     } catch (NoSuchFileException e) {
       return false;
     }
@@ -113,10 +120,12 @@ final class DurableFileWriter {
     try {
       content.writeTo(stagedFile);
       syncPath(stagedFile);
-      boolean published = retryChange(() -> {
-        Files.createDirectories(Objects.requireNonNull(target.getParent()));
-        return publisher.publishFile(stagedFile);
-      });
+      boolean published =
+          retryChange(
+              () -> {
+                Files.createDirectories(Objects.requireNonNull(target.getParent()));
+                return publisher.publishFile(stagedFile);
+              });
       syncParentDirectories(target);
       return published;
     } finally {
@@ -124,7 +133,9 @@ final class DurableFileWriter {
     }
   }
 
-  /** Repeats {@code change} if a concurrent one revokes it or deletes its empty parent directory. */
+  /**
+   * Repeats {@code change} if a concurrent one revokes it or deletes its empty parent directory.
+   */
   private static boolean retryChange(IoOperation<Boolean> change) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
@@ -133,7 +144,8 @@ final class DurableFileWriter {
         if (attempt == MAX_ATTEMPT_COUNT) {
           throw e;
         }
-        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(attempt * BACKOFF_NANOS_PER_ATTEMPT));
+        LockSupport.parkNanos(
+            ThreadLocalRandom.current().nextLong(attempt * BACKOFF_NANOS_PER_ATTEMPT));
       }
     }
   }

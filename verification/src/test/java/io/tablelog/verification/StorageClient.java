@@ -114,7 +114,9 @@ record StorageClient(SimulatedStorage storage, Node node) implements ObjectStore
 
   /** Like MinIO, it ignores the condition for an absent key, so erasure cannot depend on that. */
   private boolean replaceObject(String key, byte[] bytes, String expectedEtag) {
-    boolean isReplaced = storage.objects.createIfAbsent(key, bytes).join() == CreateResult.CREATED || storage.objects.replaceIfMatch(key, bytes, expectedEtag).join();
+    boolean isReplaced =
+        storage.objects.createIfAbsent(key, bytes).join() == CreateResult.CREATED
+            || storage.objects.replaceIfMatch(key, bytes, expectedEtag).join();
     if (isReplaced) {
       storage.overwriteListener.accept(key);
     }

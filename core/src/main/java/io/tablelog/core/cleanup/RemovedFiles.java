@@ -61,7 +61,8 @@ final class RemovedFiles {
   CompletableFuture<Map<String, Long>> findGarbage() {
     return CleanupContext.runInOrder(unloadedEntries, this::loadEntry)
         .thenRun(unloadedEntries::clear)
-        .thenCompose(unused -> removalsByPath.isEmpty() ? completedFuture(null) : excludeUsedObjects())
+        .thenCompose(
+            unused -> removalsByPath.isEmpty() ? completedFuture(null) : excludeUsedObjects())
         .thenApply(unused -> Maps.transformValues(removalsByPath, Removal::byteCount));
   }
 

@@ -45,11 +45,13 @@ final class StepDeletions {
                         ? completedFuture(false)
                         : waitUntilRecorded(through, getNanoTime() + followTimeoutNanos))
             .thenCompose(
-                isRecorded -> isRecorded ? completedFuture(null) : deleteFiles(through, files.join()));
+                isRecorded ->
+                    isRecorded ? completedFuture(null) : deleteFiles(through, files.join()));
     return lastStep;
   }
 
-  private CompletableFuture<Void> deleteFiles(Retention through, Map<String, Long> byteCountsByKey) {
+  private CompletableFuture<Void> deleteFiles(
+      Retention through, Map<String, Long> byteCountsByKey) {
     long startNanos = getNanoTime();
     return context
         .deleter()
@@ -76,7 +78,8 @@ final class StepDeletions {
 
   private CompletableFuture<Boolean> isRecorded(Retention through) {
     return CleanupSnapshot.readHead(context.engine())
-        .thenApply(head -> head.getProgress().getDeletedThrough().getVersion() >= through.getVersion());
+        .thenApply(
+            head -> head.getProgress().getDeletedThrough().getVersion() >= through.getVersion());
   }
 
   private long getNanoTime() {

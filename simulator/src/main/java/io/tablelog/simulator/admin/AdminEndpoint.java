@@ -1,6 +1,5 @@
 package io.tablelog.simulator.admin;
 
-import io.tablelog.simulator.fault.PrefixLimits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -9,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.tablelog.simulator.fault.FaultInjector;
 import io.tablelog.simulator.fault.Faults;
 import io.tablelog.simulator.fault.LatencyProfile;
+import io.tablelog.simulator.fault.PrefixLimits;
 import io.tablelog.simulator.http.BufferedExchange;
 import io.tablelog.simulator.http.Exchange;
 import io.tablelog.simulator.http.Response;

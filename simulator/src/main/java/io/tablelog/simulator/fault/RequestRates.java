@@ -22,7 +22,8 @@ final class RequestRates {
       windowSecond = second;
       countsByPrefix.clear();
     }
-    int admittedCount = Math.max(0, Math.min(count, limit - countsByPrefix.getOrDefault(prefix, 0)));
+    int admittedCount =
+        Math.max(0, Math.min(count, limit - countsByPrefix.getOrDefault(prefix, 0)));
     countsByPrefix.merge(prefix, admittedCount, Integer::sum);
     return admittedCount;
   }

@@ -1,7 +1,5 @@
 package io.tablelog.simulator.s3;
 
-import java.util.HashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -14,10 +12,12 @@ import io.tablelog.simulator.object.Precondition;
 import io.tablelog.simulator.object.S3Error;
 import io.tablelog.simulator.object.S3Exception;
 import io.tablelog.simulator.object.StoredObject;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the requests that read, write and delete objects. */
@@ -182,7 +182,9 @@ final class ObjectHandlers {
         .thenCompose(
             document ->
                 admitDeletions(document)
-                    .thenComposeAsync(counts -> deleteListedKeys(request, document, counts), service.bulkExecutor()));
+                    .thenComposeAsync(
+                        counts -> deleteListedKeys(request, document, counts),
+                        service.bulkExecutor()));
   }
 
   /** Yields, for each prefix, how many of the listed keys are within its limit. */
@@ -194,13 +196,19 @@ final class ObjectHandlers {
     Map<String, Integer> admittedCounts = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             keyCounts.entrySet().stream()
-                .map(entry -> limits.admitOperations(new PrefixLimits.Demand(entry.getKey(), /* isWrite= */ true, entry.getValue()))
+                .map(
+                    entry ->
+                        limits
+                            .admitOperations(
+                                new PrefixLimits.Demand(
+                                    entry.getKey(), /* isWrite= */ true, entry.getValue()))
                             .thenAccept(count -> admittedCounts.put(entry.getKey(), count)))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> admittedCounts);
   }
 
-  private CompletableFuture<Response> deleteListedKeys(S3Request request, XmlElement document, Map<String, Integer> admittedCounts) {
+  private CompletableFuture<Response> deleteListedKeys(
+      S3Request request, XmlElement document, Map<String, Integer> admittedCounts) {
     Map<ObjectName, Precondition> targets = new LinkedHashMap<>();
     Map<ObjectName, CompletableFuture<Void>> deletions = new LinkedHashMap<>();
     for (XmlElement object : document.getRequiredChildren("Object", MAX_DELETE_KEY_COUNT)) {

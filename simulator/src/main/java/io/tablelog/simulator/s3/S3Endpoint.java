@@ -1,13 +1,12 @@
 package io.tablelog.simulator.s3;
 
-import io.tablelog.simulator.fault.PrefixLimits;
-import io.tablelog.simulator.fault.RequestKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tablelog.simulator.fault.FaultInjector;
-import io.tablelog.simulator.fault.RequestPlan;
+import io.tablelog.simulator.fault.PrefixLimits;
+import io.tablelog.simulator.fault.RequestKind;
 import io.tablelog.simulator.http.BufferedExchange;
 import io.tablelog.simulator.http.Exchange;
 import io.tablelog.simulator.http.Response;
@@ -33,8 +32,10 @@ public final class S3Endpoint {
       S3Request request = S3Request.parseRequest(head);
       Operation operation = Operation.selectOperation(request);
       RequestKind kind = operation.getKind(request);
-      String key = request.name().key().isEmpty() ? request.getParameter("prefix") : request.name().key();
-      PrefixLimits.Demand demand = new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 1);
+      String key =
+          request.name().key().isEmpty() ? request.getParameter("prefix") : request.name().key();
+      PrefixLimits.Demand demand =
+          new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 1);
       return new S3Exchange(
           injector.planRequest(kind, key),
           limits.admitOperations(demand).thenApply(admittedCount -> admittedCount > 0),

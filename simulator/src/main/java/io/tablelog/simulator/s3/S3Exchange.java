@@ -103,12 +103,14 @@ final class S3Exchange implements Exchange {
         completedFuture(body).thenCompose(RequestBody::finishContent);
     body.releaseBuffers();
     return content
-        .thenCombine(admission, (verified, isAdmitted) -> {
-          if (!isAdmitted) {
-            throw ObjectHandlers.createLimitException();
-          }
-          return verified;
-        })
+        .thenCombine(
+            admission,
+            (verified, isAdmitted) -> {
+              if (!isAdmitted) {
+                throw ObjectHandlers.createLimitException();
+              }
+              return verified;
+            })
         .whenComplete(
             (verified, failure) -> {
               if (failure != null) {

@@ -34,7 +34,8 @@ class FaultInjectorTest {
   }
 
   private int countAccepted(RequestKind kind, String key) {
-    return injector.admitOperations(new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 10_000));
+    return injector.admitOperations(
+        new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 10_000));
   }
 
   private Stream<RequestPlan> planRequests(RequestKind kind, String key) {

@@ -31,7 +31,8 @@ public final class DriverResources extends SparkListener {
       Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
   private final Map<WarehouseKey, Warehouse> warehouses = new ConcurrentHashMap<>();
 
-  private record WarehouseKey(Map<String, String> options, SessionStorageSettings storageSettings) {}
+  private record WarehouseKey(
+      Map<String, String> options, SessionStorageSettings storageSettings) {}
 
   private DriverResources(SparkContext context) {
     this.context = context;
@@ -66,10 +67,12 @@ public final class DriverResources extends SparkListener {
   }
 
   /**
-   * Returns the warehouse for catalog {@code options} and the active session. Sessions with equal storage settings share its connections.
+   * Returns the warehouse for catalog {@code options} and the active session. Sessions with equal
+   * storage settings share its connections.
    */
   public Warehouse getWarehouse(String catalogName, CaseInsensitiveStringMap options) {
-    SessionStorageSettings storageSettings = SessionStorageSettings.readSettings(SparkSession.active());
+    SessionStorageSettings storageSettings =
+        SessionStorageSettings.readSettings(SparkSession.active());
     return warehouses.computeIfAbsent(
         new WarehouseKey(Map.copyOf(options), storageSettings),
         key -> Warehouse.openWarehouse(catalogName, options, storageSettings, context));

@@ -15,7 +15,8 @@ import org.apache.spark.sql.SparkSession;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** The Hadoop settings that decide how a session reaches S3. They may change at any time. */
-record SessionStorageSettings(Map<String, String> applicationValues, Map<String, String> sessionValues) {
+record SessionStorageSettings(
+    Map<String, String> applicationValues, Map<String, String> sessionValues) {
   private static final String SPARK_PREFIX = "spark.hadoop.";
   private static final List<String> PREFIXES = List.of(S3aSettings.PREFIX, "hadoop.security.cred");
 
@@ -25,12 +26,16 @@ record SessionStorageSettings(Map<String, String> applicationValues, Map<String,
     Map<String, String> applicationValues = new HashMap<>();
     Map<String, String> sessionValues = new HashMap<>();
     for (String prefix : PREFIXES) {
-      context.hadoopConfiguration().getPropsWithPrefix(prefix).forEach((name, value) -> applicationValues.put(prefix + name, value));
+      context
+          .hadoopConfiguration()
+          .getPropsWithPrefix(prefix)
+          .forEach((name, value) -> applicationValues.put(prefix + name, value));
       sqlValues.forEach(
           (key, value) -> {
             if (key.startsWith(prefix)) {
               sessionValues.put(key, value);
-            } else if (key.startsWith(SPARK_PREFIX + prefix) && !value.equals(context.conf().get(key, null))) {
+            } else if (key.startsWith(SPARK_PREFIX + prefix)
+                && !value.equals(context.conf().get(key, null))) {
               // Every session inherits the launch values, which are not its own.
               sessionValues.putIfAbsent(key.substring(SPARK_PREFIX.length()), value);
             }
@@ -45,19 +50,23 @@ record SessionStorageSettings(Map<String, String> applicationValues, Map<String,
     return configuration;
   }
 
-  /** Refuses session settings that a variable of the process, not of the catalog, would override. */
+  /**
+   * Refuses session settings that a variable of the process, not of the catalog, would override.
+   */
   void checkPriority(String warehouse, StorageAccess storage) {
     if (!ObjectStores.isS3Location(warehouse)) {
       return;
     }
     String bucket = Splitter.on('/').splitToList(warehouse).get(2);
     List<String> variables =
-        new ArrayList<>(S3aSettings.listConflictingVariables(storage.getEnvironment(), sessionValues, bucket));
+        new ArrayList<>(
+            S3aSettings.listConflictingVariables(storage.getEnvironment(), sessionValues, bucket));
     variables.removeAll(storage.overrides().keySet());
     checkArgument(
         variables.isEmpty(),
         "The session's fs.s3a settings contradict the environment variables %s for %s. Set them for the bucket that they describe, as fs.s3a.bucket.NAME.*",
-        variables, warehouse);
+        variables,
+        warehouse);
   }
 
   /** Omits the values, which may be credentials. */

@@ -1,12 +1,10 @@
 package io.tablelog.spark.session;
 
-import org.slf4j.LoggerFactory;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.s3.S3aSettings;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.security.alias.CredentialProvider;
 import org.apache.hadoop.security.alias.CredentialProviderFactory;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens object stores in any process of the application. Stores stay open until the process exits.
@@ -34,9 +33,11 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
     Map<String, String> overrides =
         S3aSettings.selectSettings(configuration.getPropsWithPrefix(S3aSettings.PREFIX));
     // The secrets replace the paths of their stores, which only Hadoop can read.
-    List<String> pathKeys = overrides.keySet().stream().filter(key -> key.endsWith(STORE_OPTION)).toList();
+    List<String> pathKeys =
+        overrides.keySet().stream().filter(key -> key.endsWith(STORE_OPTION)).toList();
     pathKeys.forEach(overrides::remove);
-    overrides.putAll(readSecrets(configuration, CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH));
+    overrides.putAll(
+        readSecrets(configuration, CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH));
     overrides.putAll(readSecrets(configuration, S3aSettings.PREFIX + STORE_OPTION));
     pathKeys.stream()
         .filter(key -> key.startsWith(S3aSettings.BUCKET_PREFIX))
@@ -66,17 +67,21 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
    * Reads the stores of one bucket, whose global aliases apply to that bucket only. The path of an
    * unreadable store is kept, so that only the use of that bucket fails.
    */
-  private static Map<String, String> readBucketSecrets(Configuration configuration, String pathKey) {
+  private static Map<String, String> readBucketSecrets(
+      Configuration configuration, String pathKey) {
     String prefix = pathKey.substring(0, pathKey.length() - STORE_OPTION.length());
     Map<String, String> secrets = new HashMap<>();
     try {
-      readSecrets(configuration, pathKey).forEach((alias, secret) -> {
-        if (alias.startsWith(prefix)) {
-          secrets.put(alias, secret);
-        } else if (!alias.startsWith(S3aSettings.BUCKET_PREFIX)) {
-          secrets.putIfAbsent(prefix + alias.substring(S3aSettings.PREFIX.length()), secret);
-        }
-      });
+      readSecrets(configuration, pathKey)
+          .forEach(
+              (alias, secret) -> {
+                if (alias.startsWith(prefix)) {
+                  secrets.put(alias, secret);
+                } else if (!alias.startsWith(S3aSettings.BUCKET_PREFIX)) {
+                  secrets.putIfAbsent(
+                      prefix + alias.substring(S3aSettings.PREFIX.length()), secret);
+                }
+              });
     } catch (UncheckedIOException e) {
       LoggerFactory.getLogger(StorageAccess.class).warn("The bucket of {} is unusable", pathKey, e);
       secrets.put(pathKey, configuration.get(pathKey));
@@ -84,7 +89,10 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
     return secrets;
   }
 
-  /** Reads the S3A settings in the credential stores, such as JCEKS files, that {@code pathKey} lists. */
+  /**
+   * Reads the S3A settings in the credential stores, such as JCEKS files, that {@code pathKey}
+   * lists.
+   */
   private static Map<String, String> readSecrets(Configuration configuration, String pathKey) {
     String paths = String.join(",", configuration.getTrimmedStringCollection(pathKey));
     Configuration combined = new Configuration(configuration);

@@ -1,6 +1,5 @@
 package io.tablelog.spark.session;
 
-import org.apache.hadoop.conf.Configuration;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
@@ -29,9 +28,13 @@ public final class Warehouse {
   }
 
   static Warehouse openWarehouse(
-      String catalogName, CaseInsensitiveStringMap options, SessionStorageSettings storageSettings, SparkContext context) {
+      String catalogName,
+      CaseInsensitiveStringMap options,
+      SessionStorageSettings storageSettings,
+      SparkContext context) {
     CatalogSettings settings =
-        CatalogSettings.parseSettings(catalogName, options, storageSettings.createConfiguration(context));
+        CatalogSettings.parseSettings(
+            catalogName, options, storageSettings.createConfiguration(context));
     storageSettings.checkPriority(settings.warehouse(), settings.storage());
     return new Warehouse(
         settings.createCatalogBuilder().setOwner("spark " + context.applicationId()).build(),

@@ -1,6 +1,5 @@
 package io.tablelog.storage.s3;
 
-import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import java.util.List;
 import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -12,6 +11,7 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
 /**
  * The validated options of the AWS SDK's S3 client. Absent request checksums are left to the SDK.
@@ -57,7 +57,9 @@ record ClientOptions(
         S3Client.builder()
             .region(settings.getRegion())
             // By default, the SDK sends the requests for us-east-1 to the global endpoint.
-            .endpointProvider(parameters -> rules.resolveEndpoint(parameters.toBuilder().useGlobalEndpoint(false).build()))
+            .endpointProvider(
+                parameters ->
+                    rules.resolveEndpoint(parameters.toBuilder().useGlobalEndpoint(false).build()))
             .credentialsProvider(credentials)
             .httpClient(httpClient)
             .overrideConfiguration(overrides.build())

@@ -1,6 +1,5 @@
 package io.tablelog.storage.s3;
 
-import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.ThrottledException;
 import java.io.FileNotFoundException;
@@ -10,30 +9,24 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.sts.StsClient;
-import software.amazon.awssdk.services.sts.StsClientBuilder;
-import software.amazon.awssdk.services.sts.auth.StsAssumeRoleCredentialsProvider;
-import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.utils.Lazy;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
 
 /**
- * The credentials of the first configured source, by default in the order of the AWS SDK's default chain. That
- * chain hides why a source failed, and continues with another identity; this class reports the
- * failure. Credentials that expire are refreshed by the SDK's providers. Thread-safe.
+ * The credentials of the first configured source, by default in the order of the AWS SDK's default
+ * chain. That chain hides why a source failed, and continues with another identity; this class
+ * reports the failure. Credentials that expire are refreshed by the SDK's providers. Thread-safe.
  */
 final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable {
   private static final String INSTANCE_ROLE = "the instance role";
@@ -58,10 +51,15 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
     }
     return new CredentialSource(
         "the role " + role.get() + ", assumed with " + base.name,
-        () -> services.createRoleProvider(base, variables.findValue(Variables.ROLE_SESSION_NAME),
-            request -> request.roleArn(role.get())
-                .externalId(variables.findValue(Variables.ROLE_EXTERNAL_ID).orElse(null))
-                .policy(variables.findValue(Variables.ROLE_POLICY).orElse(null))));
+        () ->
+            services.createRoleProvider(
+                base,
+                variables.findValue(Variables.ROLE_SESSION_NAME),
+                request ->
+                    request
+                        .roleArn(role.get())
+                        .externalId(variables.findValue(Variables.ROLE_EXTERNAL_ID).orElse(null))
+                        .policy(variables.findValue(Variables.ROLE_POLICY).orElse(null))));
   }
 
   /** Describes the source, without a secret. */
@@ -93,7 +91,11 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
   private static CredentialSource selectBaseSource(IdentityServices services) {
     List<CredentialKind> allKinds = List.of(CredentialKind.values());
     List<CredentialKind> kinds =
-        services.settings().getVariables().findChoices(Variables.CREDENTIAL_SOURCES, allKinds).orElse(allKinds);
+        services
+            .settings()
+            .getVariables()
+            .findChoices(Variables.CREDENTIAL_SOURCES, allKinds)
+            .orElse(allKinds);
     for (CredentialKind kind : kinds) {
       Optional<CredentialSource> source = findSource(kind, services);
       if (source.isPresent()) {
@@ -106,19 +108,34 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
   }
 
   /** Returns empty if {@code kind} is not configured. */
-  private static Optional<CredentialSource> findSource(CredentialKind kind, IdentityServices services) {
+  private static Optional<CredentialSource> findSource(
+      CredentialKind kind, IdentityServices services) {
     Variables variables = services.settings().getVariables();
     return switch (kind) {
-      case KEYS -> findStaticKeys(variables)
-          .map(keys -> new CredentialSource("an access key", () -> StaticCredentialsProvider.create(keys)));
-      case SYSTEM_PROPERTIES -> Optional.ofNullable(System.getProperty("aws.accessKeyId"))
-          .map(unused -> new CredentialSource("Java system properties", SystemPropertyCredentialsProvider::create));
+      case KEYS ->
+          findStaticKeys(variables)
+              .map(
+                  keys ->
+                      new CredentialSource(
+                          "an access key", () -> StaticCredentialsProvider.create(keys)));
+      case SYSTEM_PROPERTIES ->
+          Optional.ofNullable(System.getProperty("aws.accessKeyId"))
+              .map(
+                  unused ->
+                      new CredentialSource(
+                          "Java system properties", SystemPropertyCredentialsProvider::create));
       case WEB_IDENTITY -> findWebIdentity(variables, services);
       case PROFILE -> findProfile(variables, services);
-      case CONTAINER -> variables
-          .findValue("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
-          .map(unused -> new CredentialSource("the container role", ContainerCredentialsProvider::create));
-      case INSTANCE -> Optional.of(new CredentialSource(INSTANCE_ROLE, () -> createInstanceProvider(variables)));
+      case CONTAINER ->
+          variables
+              .findValue(
+                  "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
+              .map(
+                  unused ->
+                      new CredentialSource(
+                          "the container role", ContainerCredentialsProvider::create));
+      case INSTANCE ->
+          Optional.of(new CredentialSource(INSTANCE_ROLE, () -> createInstanceProvider(variables)));
     };
   }
 
@@ -129,18 +146,24 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
         : DefaultCredentialsProvider.builder().build();
   }
 
-  private static Optional<CredentialSource> findWebIdentity(Variables variables, IdentityServices services) {
+  private static Optional<CredentialSource> findWebIdentity(
+      Variables variables, IdentityServices services) {
     Optional<String> tokenFile = variables.findValue("AWS_WEB_IDENTITY_TOKEN_FILE");
     Optional<String> role = variables.findValue("AWS_ROLE_ARN");
     if (tokenFile.isEmpty() || role.isEmpty()) {
       return Optional.empty();
     }
     Optional<String> sessionName = variables.findValue(Variables.ROLE_SESSION_NAME);
-    return Optional.of(new CredentialSource("the web identity role " + role.get(),
-        () -> services.createWebIdentityProvider(role.get(), sessionName, Path.of(tokenFile.get()))));
+    return Optional.of(
+        new CredentialSource(
+            "the web identity role " + role.get(),
+            () ->
+                services.createWebIdentityProvider(
+                    role.get(), sessionName, Path.of(tokenFile.get()))));
   }
 
-  private static Optional<CredentialSource> findProfile(Variables variables, IdentityServices services) {
+  private static Optional<CredentialSource> findProfile(
+      Variables variables, IdentityServices services) {
     AwsProfile profile = services.settings().getProfile();
     if (variables.findValue(Variables.PROFILE).isPresent()
         && profile.files().get().profile(profile.name()).isEmpty()) {
@@ -150,8 +173,10 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
     if (!ProfileCredentials.hasCredentials(profile)) {
       return Optional.empty();
     }
-    return Optional.of(new CredentialSource("the AWS profile " + profile.name(),
-        () -> ProfileCredentials.createProvider(profile, services)));
+    return Optional.of(
+        new CredentialSource(
+            "the AWS profile " + profile.name(),
+            () -> ProfileCredentials.createProvider(profile, services)));
   }
 
   private static Optional<AwsCredentials> findStaticKeys(Variables variables) {

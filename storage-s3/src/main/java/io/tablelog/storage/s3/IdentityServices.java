@@ -35,7 +35,8 @@ record IdentityServices(S3Settings settings, Supplier<SdkHttpClient> httpClient)
     return StsAssumeRoleCredentialsProvider.builder()
         .stsClient(createStsClient(source))
         .refreshRequest(
-            role.andThen(request -> request.roleSessionName(sessionName.orElse(DEFAULT_SESSION_NAME))))
+            role.andThen(
+                request -> request.roleSessionName(sessionName.orElse(DEFAULT_SESSION_NAME))))
         .build();
   }
 
@@ -53,9 +54,17 @@ record IdentityServices(S3Settings settings, Supplier<SdkHttpClient> httpClient)
   AwsCredentialsProvider createSsoProvider(
       String sessionName, Region region, GetRoleCredentialsRequest role) {
     SsoOidcClient oidcClient =
-        createClient(SsoOidcClient.builder().httpClient(httpClient.get()), "AWS_ENDPOINT_URL_SSO_OIDC", region, ANONYMOUS);
+        createClient(
+            SsoOidcClient.builder().httpClient(httpClient.get()),
+            "AWS_ENDPOINT_URL_SSO_OIDC",
+            region,
+            ANONYMOUS);
     SsoClient ssoClient =
-        createClient(SsoClient.builder().httpClient(httpClient.get()), "AWS_ENDPOINT_URL_SSO", region, ANONYMOUS);
+        createClient(
+            SsoClient.builder().httpClient(httpClient.get()),
+            "AWS_ENDPOINT_URL_SSO",
+            region,
+            ANONYMOUS);
     SdkTokenProvider tokens =
         SsoOidcTokenProvider.builder().sessionName(sessionName).ssoOidcClient(oidcClient).build();
     SsoCredentialsProvider.Builder builder = SsoCredentialsProvider.builder();
@@ -67,9 +76,16 @@ record IdentityServices(S3Settings settings, Supplier<SdkHttpClient> httpClient)
 
   private StsClient createStsClient(AwsCredentialsProvider credentials) {
     Region region =
-        settings.getVariables().findValue(Variables.STS_REGION).map(Region::of).orElse(settings.getRegion());
+        settings
+            .getVariables()
+            .findValue(Variables.STS_REGION)
+            .map(Region::of)
+            .orElse(settings.getRegion());
     return createClient(
-        StsClient.builder().httpClient(httpClient.get()), Variables.STS_ENDPOINT, region, credentials);
+        StsClient.builder().httpClient(httpClient.get()),
+        Variables.STS_ENDPOINT,
+        region,
+        credentials);
   }
 
   private <B extends AwsClientBuilder<B, C>, C> C createClient(

@@ -31,7 +31,13 @@ final class ProfileCredentials {
   }
 
   static boolean hasCredentials(AwsProfile profile) {
-    return Stream.of("aws_access_key_id", "role_arn", "sso_session", "sso_start_url", "credential_process", "login_session")
+    return Stream.of(
+            "aws_access_key_id",
+            "role_arn",
+            "sso_session",
+            "sso_start_url",
+            "credential_process",
+            "login_session")
         .anyMatch(property -> profile.findProperty(property).isPresent());
   }
 
@@ -41,7 +47,8 @@ final class ProfileCredentials {
 
   private AwsCredentialsProvider resolveProfile(String name) {
     if (!visitedNames.add(name)) {
-      throw new IllegalArgumentException("source_profile forms a cycle in the profiles " + visitedNames);
+      throw new IllegalArgumentException(
+          "source_profile forms a cycle in the profiles " + visitedNames);
     }
     Profile profile = requireValue(files.get().profile(name), "The profile " + name);
     if (profile.property("role_arn").isPresent()) {
@@ -68,7 +75,8 @@ final class ProfileCredentials {
     return services.createRoleProvider(
         source,
         sessionName,
-        request -> request.roleArn(roleArn).externalId(profile.property("external_id").orElse(null)));
+        request ->
+            request.roleArn(roleArn).externalId(profile.property("external_id").orElse(null)));
   }
 
   /** A profile without {@code sso_session} is its own session, named by its start URL. */
@@ -76,7 +84,10 @@ final class ProfileCredentials {
     Optional<String> sessionName = profile.property("sso_session");
     Profile session =
         sessionName
-            .map(name -> requireValue(files.get().getSection("sso-session", name), "The sso-session " + name))
+            .map(
+                name ->
+                    requireValue(
+                        files.get().getSection("sso-session", name), "The sso-session " + name))
             .orElse(profile);
     return services.createSsoProvider(
         sessionName.orElseGet(() -> requireProperty(profile, "sso_start_url")),
@@ -94,12 +105,14 @@ final class ProfileCredentials {
       case "Ec2InstanceMetadata" -> InstanceProfileCredentialsProvider.create();
       default ->
           throw new IllegalArgumentException(
-              "credential_source=%s is not Environment, EcsContainer or Ec2InstanceMetadata".formatted(name));
+              "credential_source=%s is not Environment, EcsContainer or Ec2InstanceMetadata"
+                  .formatted(name));
     };
   }
 
   private static String requireProperty(Profile profile, String property) {
-    return requireValue(profile.property(property), "The property " + property + " of " + profile.name());
+    return requireValue(
+        profile.property(property), "The property " + property + " of " + profile.name());
   }
 
   private static <T> T requireValue(Optional<T> value, String description) {

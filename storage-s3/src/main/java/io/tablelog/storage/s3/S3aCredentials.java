@@ -1,7 +1,6 @@
 package io.tablelog.storage.s3;
 
 import static io.tablelog.storage.s3.CredentialKind.CONTAINER;
-import static io.tablelog.storage.s3.CredentialKind.INSTANCE;
 import static io.tablelog.storage.s3.CredentialKind.KEYS;
 import static io.tablelog.storage.s3.CredentialKind.PROFILE;
 import static io.tablelog.storage.s3.CredentialKind.SYSTEM_PROPERTIES;
@@ -36,15 +35,17 @@ final class S3aCredentials {
           entry(TEMPORARY_PROVIDER, List.of(KEYS)),
           entry(SIMPLE_PROVIDER, List.of(KEYS)),
           entry(VARIABLE_PROVIDER, List.of(KEYS)),
-          entry(IAM_PROVIDER, List.of(CONTAINER, INSTANCE)),
+          entry(IAM_PROVIDER, List.of(CONTAINER, CredentialKind.INSTANCE)),
           entry("SystemPropertyCredentialsProvider", List.of(SYSTEM_PROPERTIES)),
           entry("SystemPropertiesCredentialsProvider", List.of(SYSTEM_PROPERTIES)),
           entry("WebIdentityTokenCredentialsProvider", List.of(WEB_IDENTITY)),
           entry("WebIdentityTokenFileCredentialsProvider", List.of(WEB_IDENTITY)),
           entry("ProfileCredentialsProvider", List.of(PROFILE)),
           entry("ContainerCredentialsProvider", List.of(CONTAINER)),
-          entry("EC2ContainerCredentialsProviderWrapper", List.of(CONTAINER, INSTANCE)),
-          entry("InstanceProfileCredentialsProvider", List.of(INSTANCE)),
+          entry(
+              "EC2ContainerCredentialsProviderWrapper",
+              List.of(CONTAINER, CredentialKind.INSTANCE)),
+          entry("InstanceProfileCredentialsProvider", List.of(CredentialKind.INSTANCE)),
           entry("DefaultCredentialsProvider", List.of(CredentialKind.values())),
           entry("DefaultAWSCredentialsProviderChain", List.of(CredentialKind.values())));
 
@@ -55,7 +56,9 @@ final class S3aCredentials {
 
   private static final String VERSION_4_SIGNERS = "AWS4SignerType|AWSS3V4SignerType";
 
-  /** The options that plug other code or secrets into S3A, with their values that have no effect. */
+  /**
+   * The options that plug other code or secrets into S3A, with their values that have no effect.
+   */
   private static final Map<String, String> UNSUPPORTED_OPTIONS =
       Map.of(
           "delegation.token.binding", "",
@@ -91,14 +94,20 @@ final class S3aCredentials {
             .orElse(DEFAULT_PROVIDERS);
     boolean hasVariableKeys = s3a.findVariable(Variables.ACCESS_KEY_ID).isPresent();
     if (!providers.equals(DEFAULT_PROVIDERS) && s3a.hasPriority(option, IDENTITY_VARIABLES)) {
-      restrictSources(s3a, providers.stream().flatMap(provider -> getKinds(s3a, option, provider).stream()).distinct().toList());
+      restrictSources(
+          s3a,
+          providers.stream()
+              .flatMap(provider -> getKinds(s3a, option, provider).stream())
+              .distinct()
+              .toList());
     }
     boolean usesOptionKeys =
         providers.stream()
             .takeWhile(provider -> !(hasVariableKeys && provider.equals(VARIABLE_PROVIDER)))
             .anyMatch(List.of(TEMPORARY_PROVIDER, SIMPLE_PROVIDER)::contains);
     if (usesOptionKeys
-        && s3a.selectGroup(List.of("access.key", "secret.key"), Variables.ACCESS_KEY_ID, Variables.PROFILE)) {
+        && s3a.selectGroup(
+            List.of("access.key", "secret.key"), Variables.ACCESS_KEY_ID, Variables.PROFILE)) {
       s3a.copyOption("access.key", Variables.ACCESS_KEY_ID);
       s3a.copyOption("secret.key", Variables.SECRET_ACCESS_KEY);
       s3a.copyOption("session.token", Variables.SESSION_TOKEN);
@@ -106,7 +115,9 @@ final class S3aCredentials {
   }
 
   private static void restrictSources(S3aTranslation s3a, List<CredentialKind> kinds) {
-    s3a.setVariable(Variables.CREDENTIAL_SOURCES, kinds.stream().map(CredentialKind::toString).collect(Collectors.joining(",")));
+    s3a.setVariable(
+        Variables.CREDENTIAL_SOURCES,
+        kinds.stream().map(CredentialKind::toString).collect(Collectors.joining(",")));
     if (!kinds.contains(KEYS)) {
       s3a.getVariables().remove(Variables.ACCESS_KEY_ID);
     }

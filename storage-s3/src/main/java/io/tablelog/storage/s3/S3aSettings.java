@@ -1,17 +1,14 @@
 package io.tablelog.storage.s3;
 
-import java.util.Objects;
 import static io.tablelog.storage.s3.S3aTranslation.addScheme;
-import java.util.Arrays;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** Translates the settings of Hadoop's S3A file system into variables, for one bucket. */
@@ -22,13 +19,15 @@ public final class S3aSettings {
   private static final Pattern RELEVANT_OPTION =
       Pattern.compile(
           "bucket\\.|access|secret|session|aws\\.cred|assumed|endpoint|path\\.style|connection\\.ssl|encryption|server-side|proxy|requester|create\\.checksum|acl"
- + "|delegation|security|(s3\\.|sts\\.)?signing|http\\.signer|s3\\.client");
+              + "|delegation|security|(s3\\.|sts\\.)?signing|http\\.signer|s3\\.client");
   private static final Pattern PUBLIC_AMAZON_HOST =
       Pattern.compile("(https://)?s3([.-][a-z]{2}(-[a-z]+)+-\\d)?\\.amazonaws\\.com(\\.cn)?/?");
   private static final Pattern REGION_IN_HOST =
       Pattern.compile("[.-]([a-z]{2}(-[a-z]+)+-\\d)(\\.vpce)?\\.amazonaws\\.com");
 
-  private static final String[] ENDPOINT_VARIABLES = {Variables.S3_ENDPOINT, Variables.ENDPOINTS, Variables.ENDPOINT};
+  private static final String[] ENDPOINT_VARIABLES = {
+    Variables.S3_ENDPOINT, Variables.ENDPOINTS, Variables.ENDPOINT
+  };
 
   private S3aSettings() {}
 
@@ -52,7 +51,8 @@ public final class S3aSettings {
   /**
    * Returns the variables of {@code settings}, together with those that its S3A settings imply.
    *
-   * @throws IllegalArgumentException if a setting of the identity, encryption or endpoint is not supported
+   * @throws IllegalArgumentException if a setting of the identity, encryption or endpoint is not
+   *     supported
    */
   static Map<String, String> translateSettings(Map<String, String> settings, String bucket) {
     S3aTranslation s3a = new S3aTranslation(settings, bucket);
@@ -71,7 +71,8 @@ public final class S3aSettings {
             .flatMap(entries -> Stream.of(entries.split(",")))
             .noneMatch(entry -> entry.strip().startsWith(bucket + "="))) {
       throw new IllegalArgumentException(
-          "fs.s3a.accesspoint.required=true requires the setting %s%s.accesspoint.arn".formatted(BUCKET_PREFIX, bucket));
+          "fs.s3a.accesspoint.required=true requires the setting %s%s.accesspoint.arn"
+              .formatted(BUCKET_PREFIX, bucket));
     }
     // Hadoop also accepts the names of the first SDK, such as BucketOwnerFullControl.
     s3a.translateOption(
@@ -92,7 +93,8 @@ public final class S3aSettings {
   }
 
   /**
-   * Returns the variables of {@code settings} that override, with another value, any of its S3A settings {@code expectedSettings}.
+   * Returns the variables of {@code settings} that override, with another value, any of its S3A
+   * settings {@code expectedSettings}.
    */
   public static List<String> listConflictingVariables(
       Map<String, String> settings, Map<String, String> expectedSettings, String bucket) {
@@ -108,7 +110,8 @@ public final class S3aSettings {
         .toList();
   }
 
-  private static Map<String, String> convertToBucketSettings(Map<String, String> settings, String bucket) {
+  private static Map<String, String> convertToBucketSettings(
+      Map<String, String> settings, String bucket) {
     Map<String, String> converted = new HashMap<>();
     settings.forEach(
         (name, value) -> {
@@ -121,8 +124,7 @@ public final class S3aSettings {
 
   private static void translateEndpoint(S3aTranslation s3a) {
     s3a.refuseOption("endpoint.fips", "false", ENDPOINT_VARIABLES);
-    if (s3a.selectGroup(
-        List.of("endpoint"), ENDPOINT_VARIABLES)) {
+    if (s3a.selectGroup(List.of("endpoint"), ENDPOINT_VARIABLES)) {
       String host = s3a.findOption("endpoint").orElseThrow();
       if (!PUBLIC_AMAZON_HOST.matcher(host).matches()) {
         s3a.setVariable(
@@ -141,7 +143,8 @@ public final class S3aSettings {
   }
 
   private static void translateEncryption(S3aTranslation s3a) {
-    List<String> algorithmOptions = List.of("encryption.algorithm", "server-side-encryption-algorithm");
+    List<String> algorithmOptions =
+        List.of("encryption.algorithm", "server-side-encryption-algorithm");
     String algorithm = s3a.findOption(algorithmOptions.toArray(String[]::new)).orElse("");
     if (s3a.selectGroup(algorithmOptions, Variables.ENCRYPTION)) {
       if (algorithm.matches("(?i)SSE-C|CSE-.*")) {
@@ -154,7 +157,8 @@ public final class S3aSettings {
         && (algorithm.isEmpty() || isKmsAlgorithm(algorithm))) {
       List<String> keyOptions = List.of("encryption.key", "server-side-encryption.key");
       if (s3a.selectGroup(keyOptions, Variables.KMS_KEY_ID)) {
-        s3a.setVariable(Variables.KMS_KEY_ID, s3a.findOption(keyOptions.toArray(String[]::new)).orElseThrow());
+        s3a.setVariable(
+            Variables.KMS_KEY_ID, s3a.findOption(keyOptions.toArray(String[]::new)).orElseThrow());
       }
       s3a.translateOption("encryption.context", Variables.KMS_CONTEXT, pairs -> pairs);
     }
@@ -189,5 +193,4 @@ public final class S3aSettings {
           Variables.HTTP_PROXY, addScheme(authority, s3a.isEnabled("proxy.ssl.enabled", false)));
     }
   }
-
 }

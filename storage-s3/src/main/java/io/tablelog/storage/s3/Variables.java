@@ -1,7 +1,7 @@
 package io.tablelog.storage.s3;
 
-import java.util.Arrays;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -65,14 +65,21 @@ final class Variables {
   /** The counterpart of {@link #findChoice} for a comma-separated list. */
   <T> Optional<List<T>> findChoices(String name, Collection<T> choices) {
     return findValue(name)
-        .map(text -> Arrays.stream(text.split(",")).map(value -> parseChoice(name, value.strip(), choices)).toList());
+        .map(
+            text ->
+                Arrays.stream(text.split(","))
+                    .map(value -> parseChoice(name, value.strip(), choices))
+                    .toList());
   }
 
   private static <T> T parseChoice(String name, String value, Collection<T> choices) {
     return choices.stream()
         .filter(choice -> value.equalsIgnoreCase(choice.toString()))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("%s=%s is not supported; expected one of %s".formatted(name, value, choices)));
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "%s=%s is not supported; expected one of %s".formatted(name, value, choices)));
   }
 
   /** Parses the base URL of a service. */

@@ -34,7 +34,8 @@ class AmazonAddressTest {
     S3Settings settings = S3Settings.fromEnvironment(Map.of(Variables.REGION, region));
     try (S3Client client =
         ClientOptions.parseSettings(settings, /* usesAccessPoint= */ false)
-            .createClient(settings, new OfflineHttpClient(), AnonymousCredentialsProvider.create())) {
+            .createClient(
+                settings, new OfflineHttpClient(), AnonymousCredentialsProvider.create())) {
       assertThatThrownBy(() -> client.headObject(request -> request.bucket(bucket).key("key")))
           .hasMessage(expected + "/key");
     }

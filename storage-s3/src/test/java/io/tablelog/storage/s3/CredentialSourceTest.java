@@ -1,7 +1,5 @@
 package io.tablelog.storage.s3;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +20,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Obtains credentials from mocks of STS and of IAM Identity Center. */
 class CredentialSourceTest {
@@ -132,10 +132,20 @@ class CredentialSourceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"source_profile=user, ExternalId=partner", "web_identity_token_file=HOME/token, WebIdentityToken=web-token"})
+  @CsvSource({
+    "source_profile=user, ExternalId=partner",
+    "web_identity_token_file=HOME/token, WebIdentityToken=web-token"
+  })
   void assumesRoleOfProfileThroughProxy(String source, String expectedParameter) throws Exception {
     writeFile("token", "web-token");
-    writeFile(".aws/config", String.join("\n", "[default]", "role_arn=" + ROLE, "external_id=partner", source.replace("HOME", directory.toString())));
+    writeFile(
+        ".aws/config",
+        String.join(
+            "\n",
+            "[default]",
+            "role_arn=" + ROLE,
+            "external_id=partner",
+            source.replace("HOME", directory.toString())));
     writeFile(
         ".aws/credentials", "[user]\naws_access_key_id=user-key\naws_secret_access_key=secret");
     runWriterProcess();
@@ -147,7 +157,9 @@ class CredentialSourceTest {
   void reportsCycleOfSourceProfiles() {
     Map<String, String> environment = service.createEnvironment();
     environment.put(Variables.PROFILE, "cycle");
-    environment.put("AWS_CONFIG_FILE", writeFile("config", "[profile cycle]\nsource_profile=cycle\nrole_arn=" + ROLE).toString());
+    environment.put(
+        "AWS_CONFIG_FILE",
+        writeFile("config", "[profile cycle]\nsource_profile=cycle\nrole_arn=" + ROLE).toString());
     try (ObjectStore store = ObjectStores.openStore("s3://bucket", environment)) {
       assertThatThrownBy(store.getObject("key")::join).hasMessageContaining("forms a cycle");
     }
@@ -167,7 +179,8 @@ class CredentialSourceTest {
         [sso-session company]
         sso_region=eu-west-1
         sso_start_url=https://company.invalid/start
-        """.formatted(property, session));
+        """
+            .formatted(property, session));
     String cacheName =
         HexFormat.of()
             .formatHex(MessageDigest.getInstance("SHA-1").digest(session.getBytes(UTF_8)));
@@ -199,7 +212,8 @@ class CredentialSourceTest {
   }
 
   /**
-   * The SDK reads the home directory from the real environment. The process gets credentials only if it uses {@code identityService} as its proxy.
+   * The SDK reads the home directory from the real environment. The process gets credentials only
+   * if it uses {@code identityService} as its proxy.
    */
   private void runWriterProcess() throws IOException, InterruptedException {
     ProcessBuilder builder =
@@ -213,7 +227,12 @@ class CredentialSourceTest {
     builder.environment().putAll(service.createEnvironment());
     builder
         .environment()
-        .putAll(Map.of("HOME", directory.toString(), Variables.HTTPS_PROXY, identityService.getEndpoint()));
+        .putAll(
+            Map.of(
+                "HOME",
+                directory.toString(),
+                Variables.HTTPS_PROXY,
+                identityService.getEndpoint()));
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

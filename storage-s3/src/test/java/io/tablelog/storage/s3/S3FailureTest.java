@@ -201,8 +201,12 @@ class S3FailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"<Error><Code>InternalError</Code></Error>,1", "<Error><Code>NoSuchUpload</Code></Error>,2",
-"<CompleteMultipartUploadResult/>,1", "' <?xml version=\"1.0\"?> <CompleteMultipartUploadResult/>',1"})
+  @CsvSource({
+    "<Error><Code>InternalError</Code></Error>,1",
+    "<Error><Code>NoSuchUpload</Code></Error>,2",
+    "<CompleteMultipartUploadResult/>,1",
+    "' <?xml version=\"1.0\"?> <CompleteMultipartUploadResult/>',1"
+  })
   void completesMultipartUploadAfterErrorBodyAndWhitespace(
       String firstBody, int expectedStartCount, @TempDir Path directory) throws IOException {
     AtomicInteger startCount = new AtomicInteger();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,13 +87,18 @@ class S3aSettingsTest {
     "endpoint.fips, true, AWS_ENDPOINT_URL_S3",
     "proxy.domain, company, HTTPS_PROXY"
   })
-  void refusesUnsupportedOptionUnlessVariableOverridesIt(String option, String value, String variable) {
-    Map<String, String> settings = S3aSettings.selectSettings(Map.of(option, value, "proxy.host", "proxy.invalid"));
+  void refusesUnsupportedOptionUnlessVariableOverridesIt(
+      String option, String value, String variable) {
+    Map<String, String> settings =
+        S3aSettings.selectSettings(Map.of(option, value, "proxy.host", "proxy.invalid"));
     assertThatThrownBy(() -> S3aSettings.translateSettings(settings, "lake"))
         .hasMessageContainingAll("fs.s3a." + option + "=" + value, variable);
     settings.put(variable, "override");
     assertThat(S3aSettings.translateSettings(settings, "lake")).containsEntry(variable, "override");
-    assertThatThrownBy(() -> S3aSettings.translateSettings(S3aSettings.prioritizeSettings(settings, "lake"), "lake"))
+    assertThatThrownBy(
+            () ->
+                S3aSettings.translateSettings(
+                    S3aSettings.prioritizeSettings(settings, "lake"), "lake"))
         .hasMessageContaining("fs.s3a.bucket.lake." + option + "=" + value);
   }
 
@@ -114,7 +120,8 @@ class S3aSettingsTest {
     "com.amazonaws.auth.DefaultAWSCredentialsProviderChain, the web identity role pod"
   })
   void usesOnlyTheSourcesOfTheListedProviders(String provider, String expectedName) {
-    assertThat(selectSource("aws.credentials.provider", provider).getName()).isEqualTo(expectedName);
+    assertThat(selectSource("aws.credentials.provider", provider).getName())
+        .isEqualTo(expectedName);
   }
 
   @ParameterizedTest
@@ -123,7 +130,9 @@ class S3aSettingsTest {
     "TABLELOG_S3_ENCRYPTION, fs.s3a.bucket.lake.encryption.key"
   })
   void combinesAlgorithmAndKmsKeyOfDifferentSources(String algorithmSetting, String keySetting) {
-    assertThat(S3aSettings.translateSettings(Map.of(algorithmSetting, "SSE-KMS", keySetting, "key"), "lake"))
+    assertThat(
+            S3aSettings.translateSettings(
+                Map.of(algorithmSetting, "SSE-KMS", keySetting, "key"), "lake"))
         .containsEntry(Variables.ENCRYPTION, "SSE-KMS")
         .containsEntry(Variables.KMS_KEY_ID, "key");
   }
@@ -138,26 +147,46 @@ class S3aSettingsTest {
     "endpoint, http://a.invalid, AWS_ENDPOINT_URL, http://b.invalid, true",
     "endpoint, http://a.invalid, AWS_ENDPOINT_URL, http://a.invalid, false"
   })
-  void findsVariableThatContradictsSetting(String option, String value, String variable, String variableValue, boolean isConflict) {
+  void findsVariableThatContradictsSetting(
+      String option, String value, String variable, String variableValue, boolean isConflict) {
     Map<String, String> settings = Map.of("fs.s3a." + option, value, variable, variableValue);
-    assertThat(S3aSettings.listConflictingVariables(settings, Map.of("fs.s3a." + option, value), "lake"))
+    assertThat(
+            S3aSettings.listConflictingVariables(
+                settings, Map.of("fs.s3a." + option, value), "lake"))
         .isEqualTo(isConflict ? List.of(variable) : List.of());
   }
 
   @Test
   void neverUsesCustomerKeyAsKmsKey() {
     Map<String, String> settings =
-        Map.of("fs.s3a.encryption.algorithm", "SSE-C", "fs.s3a.encryption.key", "secret", Variables.ENCRYPTION, "SSE-KMS");
-    assertThat(S3aSettings.translateSettings(settings, "lake")).doesNotContainKey(Variables.KMS_KEY_ID);
+        Map.of(
+            "fs.s3a.encryption.algorithm",
+            "SSE-C",
+            "fs.s3a.encryption.key",
+            "secret",
+            Variables.ENCRYPTION,
+            "SSE-KMS");
+    assertThat(S3aSettings.translateSettings(settings, "lake"))
+        .doesNotContainKey(Variables.KMS_KEY_ID);
   }
 
   /** Selects, without a request, the source of a process that also has a web identity. */
   private static CredentialSource selectSource(String option, String value) {
     Map<String, String> settings =
-        Map.of("fs.s3a." + option, value, Variables.REGION, "eu-west-1", "AWS_ROLE_ARN", "pod", "AWS_WEB_IDENTITY_TOKEN_FILE", "token");
+        Map.of(
+            "fs.s3a." + option,
+            value,
+            Variables.REGION,
+            "eu-west-1",
+            "AWS_ROLE_ARN",
+            "pod",
+            "AWS_WEB_IDENTITY_TOKEN_FILE",
+            "token");
     return CredentialSource.selectSource(
         S3Settings.fromEnvironment(S3aSettings.translateSettings(settings, "lake")),
-        () -> { throw new AssertionError("Selecting a source needs no HTTP client"); });
+        () -> {
+          throw new AssertionError("Selecting a source needs no HTTP client");
+        });
   }
 
   private static Stream<String> listCredentials(Map<String, String> settings, String bucket) {
