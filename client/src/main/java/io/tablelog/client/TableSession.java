@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What one table handle has seen: its incarnation, highest version and newest definition. All of
@@ -161,27 +162,21 @@ final class TableSession {
 
   /** Binds to the known definition, and again if the version that is read has another. */
   CompletableFuture<ScanPlan> planScan(
-      ReadRequest.Builder request,
+      ReadRequest.Builder selection,
       Predicate predicate,
       StatisticsSelection statistics,
       RequestContext context) {
+    ReadRequest.Builder request = selectStatistics(selection, statistics);
     BoundPredicate bound;
     try {
       bound = predicate.bindToSchema(getDefinition().getSchema());
     } catch (IllegalArgumentException possiblyOutdated) {
       return readSnapshot(request)
-          .thenCompose(snapshot -> planOn(snapshot, predicate, statistics, context));
+          .thenCompose(
+              snapshot ->
+                  planBound(request, predicate, snapshot.bindPredicate(predicate), context));
     }
-    return readWithDefinition(
-            selectStatistics(request, statistics).setPredicate(bound.toProto()), context)
-        .thenCompose(
-            described -> {
-              Snapshot snapshot = createSnapshot(described);
-              return snapshot.bindPredicate(predicate).equals(bound)
-                  ? collectPages(described.page(), context)
-                      .thenApply(files -> new ScanPlan(snapshot, files))
-                  : planOn(snapshot, predicate, statistics, context);
-            });
+    return planBound(request, predicate, bound, context);
   }
 
   CompletableFuture<List<DataFile>> scanFiles(
@@ -265,13 +260,49 @@ final class TableSession {
     return requireNonNull(known.get());
   }
 
-  private CompletableFuture<ScanPlan> planOn(
-      Snapshot snapshot,
+  private CompletableFuture<ScanPlan> planBound(
+      ReadRequest.Builder request,
       Predicate predicate,
-      StatisticsSelection statistics,
+      BoundPredicate bound,
       RequestContext context) {
-    return scanFiles(snapshot.getVersion(), snapshot.bindPredicate(predicate), statistics, context)
-        .thenApply(files -> new ScanPlan(snapshot, files));
+    return readWithDefinition(request.setPredicate(bound.toProto()), context)
+        .thenCompose(first -> completePlan(first, predicate, bound, 0, context));
+  }
+
+  /**
+   * Reads the rest of the plan that starts with {@code first}. A plan of the head is repeated if
+   * the handle has delivered a newer version by then.
+   */
+  private CompletableFuture<ScanPlan> completePlan(
+      DescribedPage first,
+      Predicate predicate,
+      BoundPredicate sent,
+      int repetitionNumber,
+      RequestContext context) {
+    Snapshot snapshot = createSnapshot(first);
+    BoundPredicate bound = snapshot.bindPredicate(predicate);
+    if (bound.equals(sent) && first.page().isLast()) {
+      return completedFuture(new ScanPlan(snapshot, first.page().getFiles()));
+    }
+    ReadRequest.Builder request = first.page().request().toBuilder().setPredicate(bound.toProto());
+    CompletableFuture<PlanPage> page =
+        bound.equals(sent)
+            ? completedFuture(first.page())
+            : readPage(request.clone().setVersion(snapshot.getVersion()), context);
+    Supplier<CompletableFuture<ScanPlan>> repetition =
+        () ->
+            sendAttempt(
+                    request.setMaxStalenessMs(UNBOUNDED_STALENESS_MS),
+                    repetitionNumber + 1,
+                    context)
+                .thenCompose(
+                    next -> completePlan(next, predicate, bound, repetitionNumber + 1, context));
+    return page.thenCompose(start -> collectPages(start, context))
+        .thenCompose(
+            files ->
+                isHeadRead(request) && highestVersion.get() > snapshot.getVersion()
+                    ? headReads.repeatRead(repetitionNumber + 1, repetition)
+                    : completedFuture(new ScanPlan(snapshot, files)));
   }
 
   private CompletableFuture<DescribedPage> readWithDefinition(

@@ -112,6 +112,21 @@ class UnreliableServiceTest extends DirectModeFixture {
   }
 
   @Test
+  void repeatsAPagedPlanIfANewerHeadIsDeliveredBeforeItsLastPage() {
+    String tag = "x".repeat(100);
+    int fileCount = appendFiles(table, tag, 40_000).size();
+    readFaults.add(UnaryOperator.identity());
+    DelayedRead secondPage = delayNextRead();
+    CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag(tag), Duration.ZERO);
+    secondPage.answered().join();
+    appendFiles(table, tag, 1);
+    assertThat(handle.getSnapshot(Duration.ZERO).join().getVersion()).isEqualTo(3);
+    secondPage.delivery().complete(null);
+    assertThat(slowPlan.join().snapshot().getVersion()).isEqualTo(3);
+    assertThat(slowPlan.join().files()).hasSize(fileCount + 1);
+  }
+
+  @Test
   void delaysNewReadsForAPlanThatFasterOnesKeepInvalidating() {
     DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
