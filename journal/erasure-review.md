@@ -29,7 +29,8 @@ the baseline's version and `verify` succeeded.
 
 The checker takes the order of commits from the final log, which redaction strips of partition values. Inferring them from the clients' reads would
 leave gaps, and would make the product its own reference. So the coordinator copies each entry under a pin that is about a second old, and the redacted
-log is compared with that copy. [promise-check.md](../docs/promise-check.md) has the results. No run broke a rule, but they showed three limits of `purge`:
+log is compared with that copy. [promise-check.md](../docs/promise-check.md) has the last results. Seeds 51 and 52 ran without erasure, at once on three cores, and made only about
+900 calls each. Seeds 61 and 62 ran with it before the fixes above, with 18,428 and 14,866 calls, and found none of those faults. No run broke a rule, but they showed three limits of `purge`:
 
 - Under continuous faults most purges end with a storage error, so a run has only up to three complete ones.
 - A process that is killed while it writes a baseline pins a version for two minutes. A purge meanwhile is incomplete, and names that lease.

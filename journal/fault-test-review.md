@@ -18,7 +18,7 @@ The short form has one executor for each driver, so a task never fails over to a
 
 ## Changes that came with erasure, maintenance and plan deltas
 
-A second model-made review read the fault tests, checkers and simulation checks that changed between 96f968a and 2746f857.
+A second model-made review read the fault tests, checkers and simulation checks that changed between 96f968a and 2746f857, and three later changes.
 
 | Change | As strict? | Action |
 |---|---|---|
@@ -26,6 +26,8 @@ A second model-made review read the fault tests, checkers and simulation checks 
 | The simulation's change feed accepts redacted files | Almost. It accepted only erased forms of files that the baseline lacks, but did not require `isRedacted`, and read one unfiltered page. | `ChangeFeedCheck` requires the flag, follows all pages, and also reads with a filter. |
 | `FileIndexPropertyTest` compares a plan delta by `equals` and statistics, and no longer by bytes | No: `equals` ignores the content hash and row ids. The byte comparison was wrong, however. In a rerun, one file differed, and the whole scan had marked it as omitting statistics although both had the same. | It compares identities, hashes and statistics. |
 | A compaction's lease lasts a minute, whatever the catalog's timeout | The promise check itself was unchanged, but a killed compaction could pin a version for longer than the build's whole run. | Compaction uses the catalog's timeout if that is shorter. |
+| `FailoverTest` requires only that the standby's version changes, because a quiet table is no longer followed | No. A standby that fell ever further behind would pass. | It must reach an acknowledged version three times while appends continue. |
+| The load generator has a client thread for each processor | Yes. It offers the same load, with less delay. | |
 | `CleanupTest` expects a removed file to go under an open lease | Yes, for the amended rule. It also requires that the lease's uncommitted file stays. | |
 | `ProtectionModel` | Yes. An open lease stops protecting only committed objects, which retained and pinned versions still protect. A staged list may go only once its entry is redacted. A retained version may lose a checkpoint to a baseline, and must still be readable. | |
 | `ServerRouterTest` | Yes. Reads avoid the committer, so the server indexes changed; the time limits did not. | |

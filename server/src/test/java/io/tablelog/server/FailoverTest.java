@@ -14,10 +14,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -95,17 +93,19 @@ class FailoverTest extends ServerFixture {
   void keepsTheNextServerFollowingAnActiveTable() throws Exception {
     Table table = closeLater(configureClient(ranks.get(0)).build()).loadTable(TABLE);
     AtomicLong batchNumber = new AtomicLong();
-    Set<String> followedVersions = new HashSet<>();
-    waitUntil(
-        () -> {
-          appendBatch(table, "writer", batchNumber.incrementAndGet());
-          fetchPath(servers.get(ranks.get(1)), "/metrics")
-              .body()
-              .lines()
-              .filter(line -> line.startsWith("tablelog_table_version{table=\"tags\"}"))
-              .forEach(followedVersions::add);
-          return followedVersions.size() >= 3;
-        });
+    for (int round = 0; round < 3; round++) {
+      long version = appendBatch(table, "writer", batchNumber.incrementAndGet()).version();
+      waitUntil(
+          () -> {
+            appendBatch(table, "writer", batchNumber.incrementAndGet());
+            return fetchPath(servers.get(ranks.get(1)), "/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("tablelog_table_version{table=\"tags\"}"))
+                .anyMatch(
+                    line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))) >= version);
+          });
+    }
     assertThat(fetchPath(servers.get(ranks.get(1)), "/metrics").body())
         .doesNotContain("tablelog_commits_total{");
   }
