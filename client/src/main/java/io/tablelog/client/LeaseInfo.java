@@ -8,8 +8,10 @@ import io.tablelog.core.format.Reservation;
 import io.tablelog.core.state.LeaseHolders;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * An open lease.
@@ -22,6 +24,7 @@ import java.util.OptionalLong;
  * @param marked whether a cleaner has started to expire the lease
  * @param declaredPredicate the rows that the holder intends to rewrite; compaction avoids them
  * @param reservedUntil the end of the holder's reservation, which may be in the past
+ * @param reservations that reservation, and the one of {@link Transaction#reserveRewrites}
  */
 public record LeaseInfo(
     long id,
@@ -35,7 +38,11 @@ public record LeaseInfo(
     OptionalLong pinnedVersion,
     boolean marked,
     Optional<BoundPredicate> declaredPredicate,
-    Optional<Instant> reservedUntil) {
+    Optional<Instant> reservedUntil,
+    List<ReservedRows> reservations) {
+  /** Rows whose rewrite by others is delayed until {@code endTime}, which may be in the past. */
+  public record ReservedRows(BoundPredicate predicate, Instant endTime) {}
+
   /** What a lease is for. */
   public enum Kind {
     /** Format version 1 records only the kind of a checkpoint's lease. */
@@ -69,12 +76,13 @@ public record LeaseInfo(
         pinnedVersion,
         marked,
         declaredPredicate,
-        reservedUntil);
+        reservedUntil,
+        List.of());
   }
 
   static LeaseInfo of(Lease lease) {
     LeaseHolder holder = LeaseHolders.getHolder(lease);
-    Reservation reservation = lease.getReservation();
+    Optional<ReservedRows> reservation = decodeReservation(lease.getReservation());
     return new LeaseInfo(
         lease.getId(),
         lease.getOwner(),
@@ -89,10 +97,19 @@ public record LeaseInfo(
         lease.hasDeclaredPredicate()
             ? Optional.of(BoundPredicate.fromProto(lease.getDeclaredPredicate()))
             : Optional.empty(),
-        reservation.getDurationMs() == 0
-            ? Optional.empty()
-            : Optional.of(
-                Instant.ofEpochMilli(
-                    reservation.getStartTimestampMs() + reservation.getDurationMs())));
+        reservation.map(ReservedRows::endTime),
+        Stream.concat(
+                reservation.stream(), decodeReservation(lease.getRewriteReservation()).stream())
+            .toList());
+  }
+
+  private static Optional<ReservedRows> decodeReservation(Reservation reservation) {
+    if (reservation.getDurationMs() == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ReservedRows(
+            BoundPredicate.fromProto(reservation.getPredicate()),
+            Instant.ofEpochMilli(reservation.getStartTimestampMs() + reservation.getDurationMs())));
   }
 }

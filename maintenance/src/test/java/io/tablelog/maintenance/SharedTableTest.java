@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -22,12 +24,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Scripted interleavings of a compactor's steps with other compactors and with statements. */
 class SharedTableTest extends WarehouseTest {
   private static final CompactionOptions DUE =
       CompactionOptions.DEFAULT.withScope(CompactionScope.DUE);
+  private static final Duration RESERVATION = Duration.ofMinutes(2);
 
   @Test
   void startsWithThePartitionThatSavesReadersMost() {
@@ -121,6 +125,59 @@ class SharedTableTest extends WarehouseTest {
   }
 
   @Test
+  void compactsOtherPartitionsWhileOneIsReserved() throws Exception {
+    Compactor compactor = engine.createCompactor(table, DUE);
+    growBatchLimit(compactor);
+    appendFiles(0, 21, 1);
+    appendFiles(1, 20, 1);
+
+    try (Transaction statement = table.beginTransaction()) {
+      reservePartitionZero(statement, RESERVATION);
+      assertThat(compactor.runStep().removed().fileCount()).isEqualTo(20);
+      appendFiles(2, 20, 1);
+      assertThat(compactor.runStep().removed().fileCount()).isEqualTo(20);
+      assertThat(listFiles(0)).hasSize(21);
+    }
+
+    waitUntil(() -> compactor.runStep().removed().fileCount() == 21);
+    assertExpectedRows();
+  }
+
+  @Test
+  void discardsOnlyTheFirstCopyOfAPartitionThatIsReservedDuringEveryCopy() throws Exception {
+    Compactor compactor;
+    try (Transaction statement = table.beginTransaction()) {
+      AtomicBoolean reserves = new AtomicBoolean();
+      compactor =
+          openEngine(
+                  (phase, completedCount, totalCount) -> {
+                    if (reserves.getAndSet(false)) {
+                      reservePartitionZero(statement, RESERVATION);
+                    }
+                  })
+              .createCompactor(table, DUE);
+      growBatchLimit(compactor);
+      appendFiles(0, 21, 1);
+      appendFiles(1, 20, 1);
+
+      reserves.set(true);
+      CompactionResult first = compactor.runStep();
+      assertThat(first.removed().fileCount()).isEqualTo(20);
+      assertThat(first.deferredPartitionCount()).isOne();
+
+      reservePartitionZero(statement, Duration.ZERO);
+      appendFiles(2, 20, 1);
+      reserves.set(true);
+      CompactionResult second = compactor.runStep();
+      assertThat(second.removed().fileCount()).isEqualTo(20);
+      assertThat(second.deferredPartitionCount()).isZero();
+    }
+
+    waitUntil(() -> compactor.runStep().removed().fileCount() == 21);
+    assertExpectedRows();
+  }
+
+  @Test
   void omitsFileWhoseReadsKeepFailingWhileTheStoreAnswers() {
     appendFiles(0, 2, 1);
     appendFiles(1, 2, 1);
@@ -140,6 +197,16 @@ class SharedTableTest extends WarehouseTest {
 
     assertThat(listFiles(1)).hasSize(1);
     assertExpectedRows();
+  }
+
+  /** A compactor's first batch has only one partition. */
+  private void growBatchLimit(Compactor compactor) {
+    appendFiles(9, 20, 1);
+    assertThat(compactor.runStep().commitCount()).isOne();
+  }
+
+  private static void reservePartitionZero(Transaction statement, Duration duration) {
+    statement.reserveRewrites(Predicates.equal("part", 0), duration);
   }
 
   private CompactionResult runStepWithPause(Runnable duringPause) {

@@ -11,7 +11,6 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps row changes from starving a compaction's commit. The compaction first yields to them. If
@@ -41,7 +40,7 @@ final class CommitTurn {
    */
   long commitTransaction(Predicate partitions) {
     CompletableFuture<Committed> commit = transaction.commitWithoutBatchIdAsync();
-    while (!awaitAnswer(commit)) {
+    while (!Delays.awaitCompletion(commit, nextReservationStart.minus(stopwatch.elapsed()))) {
       reserveTurn(partitions);
     }
     try {
@@ -53,15 +52,6 @@ final class CommitTurn {
       }
       throw conflict;
     }
-  }
-
-  /** Returns false if the next reservation is due before {@code commit} completes. */
-  private boolean awaitAnswer(CompletableFuture<Committed> commit) {
-    long timeoutMs = nextReservationStart.minus(stopwatch.elapsed()).toMillis();
-    return Transfers.awaitResult(
-        commit
-            .handle((committed, failure) -> true)
-            .completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS));
   }
 
   private void reserveTurn(Predicate partitions) {

@@ -2,6 +2,7 @@ package io.tablelog.jobs.compaction;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
@@ -21,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,9 +45,17 @@ final class CompactionCommit {
    */
   private record Group(FileCopy copy, List<DataFile> inputs, List<DataFile> outputs) {}
 
-  /** The groups that were committed, and their version. */
+  /**
+   * What was committed.
+   *
+   * @param version empty if no copy was committed
+   * @param abandonedCopies those that concurrent changes have invalidated
+   */
   record Result(
-      long version, List<FileCopy> copies, List<DataFile> removed, List<DataFile> added) {}
+      OptionalLong version,
+      List<DataFile> removed,
+      List<DataFile> added,
+      List<FileCopy> abandonedCopies) {}
 
   /**
    * {@code readTime} must precede every commit after the version at which the inputs were copied.
@@ -57,8 +68,7 @@ final class CompactionCommit {
     this.readTime = readTime;
   }
 
-  /** Returns empty if concurrent changes have invalidated every copy. */
-  Optional<Result> commitCopies(List<FileCopy> copies) {
+  Result commitCopies(List<FileCopy> copies) {
     List<Group> groups =
         copies.stream().map(copy -> new Group(copy, copy.inputs(), copy.outputs())).toList();
     CommitTurn turn = new CommitTurn(transaction);
@@ -69,8 +79,8 @@ final class CompactionCommit {
       transaction.addFiles(outputs);
       try {
         long version = turn.commitTransaction(matchPartitions(groups));
-        return Optional.of(
-            new Result(version, groups.stream().map(Group::copy).toList(), inputs, outputs));
+        return new Result(
+            OptionalLong.of(version), inputs, outputs, listAbandonedCopies(copies, groups));
       } catch (CommitConflictException e) {
         if (transaction.advanceReadVersion().isEmpty()) {
           throw e;
@@ -83,13 +93,19 @@ final class CompactionCommit {
         groups = updateGroups(groups);
       }
     }
-    return Optional.empty();
+    return new Result(OptionalLong.empty(), List.of(), List.of(), copies);
+  }
+
+  private static List<FileCopy> listAbandonedCopies(List<FileCopy> copies, List<Group> committed) {
+    Set<FileCopy> abandoned = Sets.newIdentityHashSet();
+    abandoned.addAll(copies);
+    committed.forEach(group -> abandoned.remove(group.copy()));
+    return List.copyOf(abandoned);
   }
 
   private Predicate matchPartitions(List<Group> groups) {
     return FileGroups.matchPartitions(
-        transaction.getDefinition(),
-        Lists.transform(groups, group -> group.inputs().get(0).getPartition()));
+        transaction.getDefinition(), Lists.transform(groups, group -> group.copy().getPartition()));
   }
 
   private List<Group> updateGroups(List<Group> groups) {

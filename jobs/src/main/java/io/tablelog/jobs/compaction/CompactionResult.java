@@ -26,7 +26,7 @@ public record CompactionResult(
   CompactionResult withCommit(
       long committedVersion, List<DataFile> addedFiles, List<DataFile> removedFiles) {
     return new CompactionResult(
-        committedVersion,
+        Math.max(version, committedVersion),
         commitCount + 1,
         addFiles(added, addedFiles),
         addFiles(removed, removedFiles),

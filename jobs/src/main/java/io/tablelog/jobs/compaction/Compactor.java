@@ -51,8 +51,6 @@ public final class Compactor {
   private static final int IDLE_INTERVAL_COUNT = 400;
 
   private static final Duration UNREADABLE_RETRY_DELAY = Duration.ofMinutes(10);
-  private static final Duration MAX_CONTENTION_DELAY = Duration.ofMillis(500);
-  private static final int BATCH_GROWTH_FACTOR = 4;
 
   private final Table table;
   private final FileStores fileStores;
@@ -60,16 +58,10 @@ public final class Compactor {
   private final ProgressListener progress;
   private final UnreadableFiles unreadableFiles = new UnreadableFiles();
   private final PartitionTracker tracker;
+  private final StepRunner steps;
   private CompactionOptions options;
   private Function<Schema, Predicate> filterFactory;
   private Duration interval = DEFAULT_INTERVAL;
-  private boolean hasMoreWork;
-
-  /**
-   * Starts at 1, so that a file which crashes the process soon blocks only its own partition: the
-   * next process finds that one still declared.
-   */
-  private int maxStepPartitionCount = 1;
 
   /**
    * Runs a {@link io.tablelog.parquet.copy.FileCopier} on each group, in this process or in others.
@@ -100,6 +92,7 @@ public final class Compactor {
     this.copier = copier;
     this.progress = progress;
     this.tracker = new PartitionTracker(table, unreadableFiles);
+    this.steps = new StepRunner(table, tracker, copier);
     this.filterFactory = schema -> options.filter();
   }
 
@@ -137,7 +130,7 @@ public final class Compactor {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (pass.getResult().deferredPartitionCount() > 0
         && stopwatch.elapsed().compareTo(busyTimeout) < 0) {
-      Delays.sleepRandomly(MAX_CONTENTION_DELAY);
+      Delays.sleepAfterContention();
       head = readHead(Instant.MIN);
       compactPartitions(
           pass,
@@ -153,32 +146,16 @@ public final class Compactor {
   /**
    * Commits at most one batch of the compactions that save readers most, and one of the purges with
    * the earliest deadlines. Repeated steps therefore starve neither kind, and reach a stream's new
-   * files within seconds whatever the backlog.
+   * files within seconds whatever the backlog. A commit that waits for a reservation continues in
+   * the background, and a later step's result includes it.
    *
    * @throws IncompleteCompactionException if some files cannot be read; later steps omit them for
    *     ten minutes
    */
   public CompactionResult runStep() {
-    hasMoreWork = false;
     Head head = readHead(table.getClock().instant().minus(UNREADABLE_RETRY_DELAY));
     CompactionPass pass = beginPass(head);
-    for (WorkKind kind : WorkKind.values()) {
-      List<FileGroup> batch = selectBatch(head, kind);
-      if (!batch.isEmpty()) {
-        pass.compactBatch(batch);
-      }
-    }
-    CompactionResult result = pass.getResult();
-    if (result.commitCount() > 0) {
-      maxStepPartitionCount =
-          Math.min(
-              maxStepPartitionCount * BATCH_GROWTH_FACTOR,
-              PartitionTracker.MAX_SCANNED_PARTITION_COUNT);
-    } else if (result.deferredPartitionCount() > 0) {
-      // Compactors that chose the same partitions at the same time must not do so again.
-      hasMoreWork = true;
-      Delays.sleepRandomly(MAX_CONTENTION_DELAY);
-    }
+    steps.runStep(pass, head.snapshot(), head.planner());
     return pass.finishPass();
   }
 
@@ -214,7 +191,7 @@ public final class Compactor {
 
   /** Returns whether the last step left work that another step could take at once. */
   public boolean hasMoreWork() {
-    return hasMoreWork;
+    return steps.hasMoreWork();
   }
 
   /** Returns the work that the table's head has, including any that other compactors are doing. */
@@ -254,7 +231,10 @@ public final class Compactor {
 
   private CompactionPass beginPass(Head head) {
     return new CompactionPass(
-        table, fileStores, copier, options, unreadableFiles, head.snapshot().getVersion());
+        table,
+        fileStores,
+        new IsolatingCopier(table, copier, options, unreadableFiles),
+        head.snapshot().getVersion());
   }
 
   private void compactPartitions(CompactionPass pass, Head head, Map<Partition, Summary> due) {
@@ -271,7 +251,7 @@ public final class Compactor {
       Snapshot snapshot = completedCount == 0 ? head.snapshot() : table.getSnapshot();
       Map<Boolean, List<Partition>> byDeclaration =
           partitions.stream()
-              .collect(Collectors.partitioningBy(DeclaredRewrites.readAll(table)::coversPartition));
+              .collect(Collectors.partitioningBy(LeaseClaims.readAll(table)::isDeclared));
       requireNonNull(byDeclaration.get(true)).forEach(pass::deferPartition);
       List<FileGroup> groups =
           tracker
@@ -284,31 +264,6 @@ public final class Compactor {
           .forEach(pass::compactBatch);
       completedCount += partitions.size();
     }
-  }
-
-  private List<FileGroup> selectBatch(Head head, WorkKind kind) {
-    Map<Partition, Summary> due =
-        Maps.filterValues(tracker.getDueSummaries(), summary -> kind.getCost(summary) > 0);
-    if (due.isEmpty()) {
-      return List.of();
-    }
-    DeclaredRewrites declared = DeclaredRewrites.readAll(table);
-    List<List<Partition>> partitions =
-        kind.splitPartitions(
-            Maps.filterKeys(due, partition -> !declared.coversPartition(partition)),
-            kind::getCost,
-            copier.getBatchByteCount(),
-            maxStepPartitionCount);
-    List<PartitionPlan> plans =
-        tracker.planPartitions(
-            head.snapshot(), head.planner(), partitions.stream().findFirst().orElse(List.of()));
-    List<List<FileGroup>> batches =
-        FileGroups.splitByWeight(
-            plans.stream().flatMap(kind::streamGroups).toList(),
-            FileGroup::computeCost,
-            copier.getBatchByteCount());
-    hasMoreWork |= partitions.size() > 1 || batches.size() > 1;
-    return batches.stream().findFirst().orElse(List.of());
   }
 
   private void logFailure(RuntimeException failure) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.DataFileReader;
@@ -42,6 +43,10 @@ public record FileCopy(
         "A copy of %s rows has %s rows",
         inputRowCount,
         outputRowCount);
+  }
+
+  public Partition getPartition() {
+    return inputs.get(0).getPartition();
   }
 
   /**
