@@ -1,6 +1,7 @@
 package io.tablelog.maintenance;
 
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -231,11 +233,21 @@ public final class MaintenanceWorker implements AutoCloseable {
     var unused = executor.schedule(task, delay.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** The executor discards the tasks that arrive after its shutdown. */
+  /**
+   * The executor discards the tasks that arrive after its shutdown. A task that fails schedules no
+   * successor, so its failure goes to the uncaught exception handler.
+   */
   private static ScheduledExecutorService createExecutor(String nameFormat, int threadCount) {
     return new ScheduledThreadPoolExecutor(
         threadCount,
         new ThreadFactoryBuilder().setDaemon(true).setNameFormat(nameFormat).build(),
-        new ThreadPoolExecutor.DiscardPolicy());
+        new ThreadPoolExecutor.DiscardPolicy()) {
+      @Override
+      protected void afterExecute(Runnable task, Throwable failure) {
+        if (task instanceof Future<?> future && future.isDone() && !isShutdown()) {
+          Futures.getUnchecked(future);
+        }
+      }
+    };
   }
 }

@@ -98,9 +98,11 @@ final class TableMaintenance {
     failureCount.incrementAndGet();
   }
 
-  /** Returns empty unless the directory is known to hold a table, or to have held one. */
+  /** Returns empty until a table or a dropped table has been examined, or a task has failed. */
   Optional<MaintenanceStatus> findStatus() {
-    return hasFoundTable ? Optional.of(createStatus(backlog)) : Optional.empty();
+    return hasFoundTable || failureCount.get() > 0
+        ? Optional.of(createStatus(backlog))
+        : Optional.empty();
   }
 
   private MaintenanceStatus createStatus(CompactionBacklog current) {
@@ -134,7 +136,6 @@ final class TableMaintenance {
   private Compactor loadCompactor() {
     Table table = loaded == null ? catalog.loadTable(name) : loaded.table();
     Snapshot head = table.getSnapshot();
-    hasFoundTable = true;
     if (head.getVersion() != version) {
       version = head.getVersion();
       changedNanos = System.nanoTime();
@@ -144,7 +145,11 @@ final class TableMaintenance {
             ? CompactionScope.DUE
             : CompactionScope.DUE_PURGES;
     if (loaded == null || loaded.scope() != scope) {
-      loaded = new LoadedTable(table, scope, createCompactor.apply(table, scope));
+      Compactor compactor = createCompactor.apply(table, scope);
+      // The backlog is reported before the first copy, which may be long or may crash the process.
+      backlog = compactor.readBacklog();
+      hasFoundTable = true;
+      loaded = new LoadedTable(table, scope, compactor);
     }
     return loaded.compactor();
   }

@@ -59,14 +59,20 @@ public final class WorkerSupervisor implements AutoCloseable {
   private volatile List<MaintenanceStatus> statuses = List.of();
   private @Nullable Process process;
 
-  /** Starts supervising. {@code createBuilder} is called for each start. */
+  /**
+   * Starts supervising. {@code createBuilder} is called for each start, and once in each silence
+   * timeout. The worker is restarted if its environment has changed.
+   */
   public WorkerSupervisor(Supplier<ProcessBuilder> createBuilder, Timeouts timeouts) {
     this.createBuilder = createBuilder;
     this.timeouts = timeouts;
     var unused = executor.submit(this::restartWorkers);
   }
 
-  /** Returns the running worker's last report. */
+  /**
+   * Returns the last report. That of an exited worker stays until a successor has found a table, so
+   * that repeated crashes do not hide a backlog.
+   */
   public List<MaintenanceStatus> getStatuses() {
     return statuses;
   }
@@ -117,18 +123,14 @@ public final class WorkerSupervisor implements AutoCloseable {
 
   /** Returns the worker's exit code. */
   private int runWorker() throws IOException, InterruptedException {
-    Process worker = startProcess();
+    ProcessBuilder builder = createBuilder.get();
+    Process worker = startProcess(builder);
     AtomicBoolean hasReported = new AtomicBoolean();
+    AtomicBoolean hasFoundTable = new AtomicBoolean();
     long timeoutMs = timeouts.silenceTimeout().toMillis();
     Future<?> watchdog =
         executor.scheduleWithFixedDelay(
-            () -> {
-              if (!hasReported.getAndSet(false)) {
-                LOG.warn(
-                    "Killing the maintenance worker, which sent no report for {} ms", timeoutMs);
-                worker.toHandle().destroyForcibly();
-              }
-            },
+            () -> checkWorker(worker.toHandle(), builder, hasReported.getAndSet(false)),
             timeoutMs,
             timeoutMs,
             TimeUnit.MILLISECONDS);
@@ -136,22 +138,37 @@ public final class WorkerSupervisor implements AutoCloseable {
       SupervisorChannel.receiveStatuses(
           output,
           report -> {
-            statuses = report;
+            if (hasFoundTable.get() || !report.isEmpty()) {
+              hasFoundTable.set(true);
+              statuses = report;
+            }
             hasReported.set(true);
           });
       return worker.onExit().join().exitValue();
     } finally {
       watchdog.cancel(false);
       worker.destroyForcibly();
-      statuses = List.of();
     }
   }
 
-  private synchronized Process startProcess() throws IOException, InterruptedException {
+  private void checkWorker(ProcessHandle worker, ProcessBuilder builder, boolean hasReported) {
+    if (!hasReported) {
+      LOG.warn(
+          "Killing the maintenance worker, which sent no report for {} ms",
+          timeouts.silenceTimeout().toMillis());
+      worker.destroyForcibly();
+    } else if (!createBuilder.get().environment().equals(builder.environment())) {
+      LOG.info("Stopping the maintenance worker, whose environment has changed");
+      worker.destroy();
+    }
+  }
+
+  private synchronized Process startProcess(ProcessBuilder builder)
+      throws IOException, InterruptedException {
     if (executor.isShutdown()) {
       throw new InterruptedException("The supervisor is closed");
     }
-    process = createBuilder.get().redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
     startCount.incrementAndGet();
     LOG.atInfo().addKeyValue("pid", process.pid()).log("Started the maintenance worker");
     return process;

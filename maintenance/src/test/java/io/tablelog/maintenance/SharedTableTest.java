@@ -181,7 +181,8 @@ class SharedTableTest extends WarehouseTest {
   void omitsFileWhoseReadsKeepFailingWhileTheStoreAnswers() {
     appendFiles(0, 2, 1);
     appendFiles(1, 2, 1);
-    String failingKey = "t/" + listFiles(0).get(0).getPath();
+    List<DataFile> pair = listFiles(0);
+    String failingKey = "t/" + pair.get(0).getPath();
     ObjectStore store =
         Reflection.newProxy(
             ObjectStore.class,
@@ -195,6 +196,7 @@ class SharedTableTest extends WarehouseTest {
           .isInstanceOf(IncompleteCompactionException.class);
     }
 
+    assertThat(listFiles(0)).isEqualTo(pair);
     assertThat(listFiles(1)).hasSize(1);
     assertExpectedRows();
   }

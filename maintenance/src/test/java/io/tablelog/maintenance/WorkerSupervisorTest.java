@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,39 @@ class WorkerSupervisorTest {
       assertThat(supervisor.getStatuses().get(0).failureCount()).isEqualTo(2);
     }
     assertThat(marker).exists();
+  }
+
+  @Test
+  void keepsTheLastBacklogWhileSuccessorsCrash(@TempDir Path directory) throws Exception {
+    String script =
+        "echo []; mkdir '%s' 2>&- && echo '[{\"table\": \"t\", \"purgeByteCount\": 7}]'"
+            .formatted(directory.resolve("started"));
+    try (WorkerSupervisor supervisor = superviseScript(script, Duration.ofMinutes(1))) {
+      waitUntil(() -> supervisor.getStartCount() >= 3);
+      assertThat(supervisor.getStatuses())
+          .extracting(MaintenanceStatus::purgeByteCount)
+          .containsExactly(7L);
+    }
+  }
+
+  @Test
+  void restartsWorkerWhoseEnvironmentHasChanged() throws Exception {
+    AtomicReference<String> report = new AtomicReference<>("[]");
+    try (WorkerSupervisor supervisor =
+        new WorkerSupervisor(
+            () -> {
+              ProcessBuilder builder =
+                  new ProcessBuilder("sh", "-c", "while echo \"$REPORT\"; do sleep 0.05; done");
+              builder.environment().put("REPORT", report.get());
+              return builder;
+            },
+            new WorkerSupervisor.Timeouts(START_DELAY, Duration.ofSeconds(1)))) {
+      waitUntil(() -> supervisor.getStartCount() > 0);
+      report.set("[{\"table\": \"t\"}]");
+      waitUntil(() -> !supervisor.getStatuses().isEmpty());
+      assertThat(supervisor.getStartCount()).isGreaterThan(1);
+    }
+    waitUntil(() -> ProcessHandle.current().children().findAny().isEmpty());
   }
 
   private static WorkerSupervisor superviseScript(String script, Duration silenceTimeout) {

@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class TableServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TableServer.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration CREDENTIALS_INTERVAL = Duration.ofSeconds(10);
@@ -222,23 +223,31 @@ public final class TableServer implements AutoCloseable {
   }
 
   private Map<String, GrpcConnection> connectPeers() {
+    if (getMembers().size() > 1
+        && settings.tokenFile().isPresent()
+        && settings.peerSecurity().token().isEmpty()) {
+      LOG.warn(
+          "TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
+    }
+    return getMembers().stream()
+        .filter(member -> !member.equals(address))
+        .collect(Collectors.toMap(member -> member, this::connectMember));
+  }
+
+  private GrpcConnection connectMember(String member) {
     ConnectionSecurity configured = settings.peerSecurity();
     ConnectionSecurity security =
         new ConnectionSecurity(
             configured.token(),
             configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())),
             configured.trustedCertificates());
-    String warehouse = Wire.identifyWarehouse(pool.getStore());
-    if (getMembers().size() > 1 && settings.tokenFile().isPresent() && security.token().isEmpty()) {
-      LOG.warn(
-          "TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
+    return new GrpcConnection(member, Wire.identifyWarehouse(pool.getStore()), security, scheduler);
+  }
+
+  private void pingOwnAddress() {
+    try (GrpcConnection connection = connectMember(address)) {
+      connection.pingServer(PING_TIMEOUT).join();
     }
-    return getMembers().stream()
-        .filter(member -> !member.equals(address))
-        .collect(
-            Collectors.toMap(
-                member -> member,
-                member -> new GrpcConnection(member, warehouse, security, scheduler)));
   }
 
   /** Returns the source of the cleanup lags. */
@@ -255,10 +264,10 @@ public final class TableServer implements AutoCloseable {
 
   private void superviseWorker(Supplier<AccessPolicy> policy) {
     if (!settings.workerCommand().isEmpty()) {
+      WorkerProcess worker = new WorkerProcess(settings, getMembers(), this::pingOwnAddress);
       WorkerSupervisor supervisor =
           new WorkerSupervisor(
-              () -> WorkerProcess.createBuilder(settings, getMembers(), policy.get()),
-              WorkerSupervisor.Timeouts.DEFAULT);
+              () -> worker.createBuilder(policy.get()), WorkerSupervisor.Timeouts.DEFAULT);
       closeSteps.push(supervisor::close);
       WorkerMetrics.registerMetrics(supervisor, metrics);
     }

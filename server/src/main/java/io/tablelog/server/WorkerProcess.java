@@ -1,24 +1,40 @@
 package io.tablelog.server;
 
+import com.google.common.base.Throwables;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.server.access.AccessPolicy;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Configures the process of a server's maintenance worker. */
+/**
+ * Configures the process of a server's maintenance worker. The worker is a client of the members if
+ * the server's own token and trusted certificates allow that. Otherwise it commits directly, with
+ * the server's access to the store. Thread-safe.
+ */
 final class WorkerProcess {
-  private WorkerProcess() {}
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
 
-  /**
-   * The worker is a client of {@code members} if the server's own token may write to every table.
-   * Otherwise it commits directly, with the server's access to the store.
-   */
-  static ProcessBuilder createBuilder(
-      ServerSettings settings, List<String> members, AccessPolicy policy) {
+  private final ServerSettings settings;
+  private final List<String> members;
+  private final Runnable pingOwnAddress;
+
+  /** Stays true, so that an overloaded server's worker does not start to compete with it. */
+  private volatile boolean hasConnected;
+
+  /** {@code pingOwnAddress} connects to the server as its worker would, and throws on failure. */
+  WorkerProcess(ServerSettings settings, List<String> members, Runnable pingOwnAddress) {
+    this.settings = settings;
+    this.members = members;
+    this.pingOwnAddress = pingOwnAddress;
+  }
+
+  ProcessBuilder createBuilder(AccessPolicy policy) {
     ConnectionSecurity security = settings.peerSecurity();
-    boolean usesServers =
+    boolean mayWrite =
         policy
             .authenticateToken(security.token().orElse(null))
             .filter(WorkerProcess::mayWriteAllTables)
@@ -27,7 +43,7 @@ final class WorkerProcess {
     Map<String, String> environment = builder.environment();
     environment.putAll(settings.environment());
     environment.put("TABLELOG_WAREHOUSE", settings.warehouse());
-    environment.put("TABLELOG_SERVERS", usesServers ? String.join(",", members) : "");
+    environment.put("TABLELOG_SERVERS", mayWrite && canConnect() ? String.join(",", members) : "");
     environment.put(
         "TABLELOG_TLS", security.usesTls().orElse(settings.tls().isPresent()).toString());
     security.token().ifPresent(token -> environment.put("TABLELOG_TOKEN", token));
@@ -35,6 +51,20 @@ final class WorkerProcess {
         .trustedCertificates()
         .ifPresent(file -> environment.put("TABLELOG_CA_FILE", file.toString()));
     return builder;
+  }
+
+  private boolean canConnect() {
+    if (!hasConnected) {
+      try {
+        pingOwnAddress.run();
+        hasConnected = true;
+      } catch (RuntimeException e) {
+        LOG.warn(
+            "The maintenance worker commits directly, because this server cannot connect to its own address; check --advertised-address and TABLELOG_CA_FILE: {}",
+            Throwables.getRootCause(e).getMessage());
+      }
+    }
+    return hasConnected;
   }
 
   private static boolean mayWriteAllTables(Caller caller) {

@@ -31,7 +31,8 @@ class WorkerProcessTest {
                 new ConnectionSecurity(Optional.of("secret"), Optional.empty(), Optional.empty()))
             .build();
 
-    ProcessBuilder builder = WorkerProcess.createBuilder(settings, List.of("a:7400"), policy);
+    ProcessBuilder builder =
+        new WorkerProcess(settings, List.of("a:7400"), () -> {}).createBuilder(policy);
 
     assertThat(builder.command()).containsExactly("worker");
     assertThat(builder.environment().get("TABLELOG_SERVERS")).isEqualTo(expectedServers);

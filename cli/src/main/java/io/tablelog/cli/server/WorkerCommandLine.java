@@ -34,7 +34,6 @@ final class WorkerCommandLine {
     jvmOptions.add("-XX:ActiveProcessorCount=" + processorCount);
     jvmOptions.add("-Xms32m");
     jvmOptions.add("-Xmx" + computeHeapMib(ServerJvmOptions.getMemoryMib()) + "m");
-    jvmOptions.add("-XX:+ExitOnOutOfMemoryError");
     jvmOptions.addAll(userOptions);
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(NICE)) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -93,6 +94,7 @@ public final class MaintainCommand extends CatalogCommand {
     try {
       worker.startMaintenance();
       if (supervised) {
+        Thread.setDefaultUncaughtExceptionHandler(MaintainCommand::haltWorker);
         getConsole()
             .printResult(output -> SupervisorChannel.sendStatuses(worker, System.in, output));
       } else {
@@ -103,6 +105,18 @@ public final class MaintainCommand extends CatalogCommand {
       }
     } finally {
       Processes.removeShutdownHook(hook);
+    }
+  }
+
+  /**
+   * A worker that has lost a thread may never finish its work, so the supervisor must replace it.
+   */
+  private static void haltWorker(Thread thread, Throwable failure) {
+    try {
+      LoggerFactory.getLogger(MaintainCommand.class)
+          .error("Thread {} failed", thread.getName(), failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
     }
   }
 

@@ -65,7 +65,17 @@ final class IsolatingCopier {
         groups.size() > 1
             ? splitInHalves(groups)
             : splitInHalves(firstFiles).map(files -> List.of(new FileGroup(files)));
-    return halves.flatMap(half -> copyReadableFiles(transaction, half).stream()).toList();
+    return halves
+        .flatMap(half -> copyReadableFiles(transaction, half).stream())
+        .filter(this::isUseful)
+        .toList();
+  }
+
+  /** Without this check, each retry of a bad file would rewrite its intact neighbor again. */
+  private boolean isUseful(FileCopy copy) {
+    return copy.inputs().size() > 1
+        || copy.inputs().get(0).getDeletedRowCount() > 0
+        || options.scope() == CompactionScope.ALL;
   }
 
   /** Excludes an outage, and the exceptions with which a listener or an engine cancels the work. */
