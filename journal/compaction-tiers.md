@@ -27,6 +27,18 @@ that: bytes did as well as rows. Rows stay because they make the bound a guarant
 
 A level stored with each file would allow an optimal schedule. It was not built, since it needs a new attribute that imported files and format version 1 lack.
 
+## A real run
+
+`WriteAmplification` appends to one partition through a server, on a local disk, until a file is no longer small. It then divides the history's totals. That moment follows the last rewrite, so the ratio is at its highest.
+
+| Workers | Appends | Bytes | Rows |
+|---|---|---|---|
+| Two servers' own, with default intervals | 23,000 of 200 rows, 40 a second | 2.12 | 2.86 |
+| One server's, and one with `--interval=200ms` | 19,000 of 250 rows, 50 a second | 2.79 | 3.55 |
+
+The second run is like a slow stream, whose tiers are each rewritten as soon as they fill. Bytes stay below rows because the first rewrite drops the footers.
+Appends of fewer than 20 rows pass through one more tier, so their rows can be rewritten five times, but such files are almost all footer. That case was not run.
+
 ## Idle partitions
 
 Tiers alone leave yesterday's partition with about 30 small files forever. Combining them after a few quiet minutes would turn an hourly job back into the first

@@ -26,11 +26,38 @@ refusals or 15 s. The turn doubles from 10 s until it outlasts the older turns o
 
 A file that kills the process would be chosen again after each restart. So a worker's first batch has one partition, and batches then grow fourfold. The dead worker's lease hides the bad partition from its successor for a minute.
 
+## Reservations
+
+A step had one transaction and waited for its commit, so a statement's turn on one partition stopped the worker's whole table for up to 30 s.
+
+| Design | Why not, or why |
+|---|---|
+| Skip reserved partitions | The compaction never reserves its own turn, so consecutive statements starve it. |
+| One transaction for each partition | A batch of 1,000 partitions would need 1,000 leases and commits. |
+| Only move a slow commit to the background | The other partitions of its batch still wait, and those are usually all streamed ones. |
+| **A second transaction for the reserved partitions, which waits in the background** | It costs one more lease, and only while a reservation exists. |
+
+Only the last was built. A transaction commits once, so a partition that is reserved during the copy loses that copy. Its next copy goes to the second transaction and is kept.
+A step leaves a commit behind only after it has seen a reservation in the leases, so a slow store does not make it open more transactions.
+
+## TLS and tokens
+
+Two servers with a private certificate authority and a `write` token compacted at once, and so did a server with no token. A single server without `TABLELOG_CA_FILE`, which it never
+needed before, did not: its worker could not verify it, failed every 40 s, and published no metric. Trusting the server's own certificate would fix only that cause, and not an advertised address that the
+server's machine cannot reach. So the server pings its own address as the worker would, and the worker commits directly until a ping has succeeded. The token was also checked only when a worker
+started, so revoking it would have stopped maintenance until a restart. It is now checked every minute.
+
 ## Memory
 
 The first sizing allowed a thread for each 192 MB of heap, and a smallest heap of 256 MB. One imported file of 293 MiB with 30 columns then exhausted even 512 MB. I blamed the sort buffer
 and halved it, which did not help. A class histogram showed 258 MB of byte arrays and 188 MB of long arrays, which fits pages as large as their column chunks, each held fetched, decompressed and decoded.
 That file is rewritten with 1 GiB. Tablelog's own files of the same rows are sorted with 512 MiB.
+
+A server's worker first ran with `-XX:+ExitOnOutOfMemoryError`. One oversized file then ended it about once a minute, with all other copies, and the server dropped its metrics each time.
+The supervisor could pass the files of a crashed batch to the successor, but finding one file among a thousand would take ten more crashes. Instead, the copier catches the error and bisects the batch, as for a damaged file.
+The error can also reach another thread, so a supervised worker halts if any thread dies. A library that swallows the error and never completes a request would not be detected.
+
+Bisecting a damaged file and one neighbor also committed the neighbor's copy, which saves nothing and would have been repeated every ten minutes. Such a copy is now dropped.
 
 ## Throughput
 
@@ -45,8 +72,20 @@ server shared a 4-core machine, behind a tunnel that uses both machines' cores. 
 No copy was discarded in any run, so declarations do keep workers apart. With one thread, a worker's core was idle for a large part of the time, while it waited for a download or an upload. A second
 thread gained 40%, and is now the default. The copier alone reaches 43 MB/s on a core. Of that worker's first 130 s of processor time, the compiler took 21 s, the S3 client 16 s and the collector 12 s.
 
-With eight workers, about half of their machine was idle, and 10 to 14% of its time was stolen by the host. That points to the store or the tunnel, but I did not measure their capacity in this run.
+With eight workers, about half of their machine was idle, and 10 to 14% of its time was stolen by the host.
 Over loopback on one busy machine, one, two and three workers reached 13 to 15, 29, and 37 to 42 MB/s, which is nearly linear.
+
+To find the cause of the plateau, `StoreThroughput` made the same downloads and uploads without decoding, on a second pair of such machines.
+
+| Load | MB/s in each direction, in consecutive runs |
+|---|---|
+| Eight workers, through the tunnel | 44, 66, 61 |
+| Transfers only, through the tunnel | 49, 27, 30, 79 |
+| Transfers only, on the storage node's own machine | 65, 211, 283 |
+
+The third run through the tunnel had 32 concurrent groups, and the others had 16, as eight workers do. Neither machine's processors were saturated. The workers' machine counted 202,000 retransmitted
+TCP segments and 10,180 retransmission timeouts in eight minutes, and in the two slowest runs both machines were at times idle while transfers were pending. So the limit is the tunnel, which loses packets,
+and neither the workers nor the storage node. I had suspected that eight workers kept declaring the same partitions, but a program with no declarations is as slow. More workers on a faster network are not measured.
 
 ## Append latency
 

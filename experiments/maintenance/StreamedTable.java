@@ -1,10 +1,9 @@
 import io.tablelog.client.Catalog;
-import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.FileTotals;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.data.DataEngine;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -53,9 +52,6 @@ public final class StreamedTable {
       }
     }
     List<Long> sorted = latencies.stream().map(CompletableFuture::join).sorted().toList();
-    Map<HistoryEntry.Kind, Double> bytes = new EnumMap<>(HistoryEntry.Kind.class);
-    table.readHistory(0, table.getSnapshot().getVersion())
-        .forEach(entry -> bytes.merge(entry.kind(), (double) entry.added().byteCount(), Double::sum));
     if (table.getSnapshot().getRowCount() != 200L * sorted.size()) {
       throw new AssertionError("Wrong row count");
     }
@@ -63,7 +59,7 @@ public final class StreamedTable {
         "%s, maintenance=%s: p50 %d ms, p99 %d ms; at most %d and %d files in partitions 0 and 1; rewritten x%.2f%n",
         name, maintains, sorted.get(sorted.size() / 2), sorted.get(sorted.size() * 99 / 100),
         findMaximum(hotCounts), findMaximum(coldCounts),
-        bytes.getOrDefault(HistoryEntry.Kind.COMPACTION, 0.0) / bytes.get(HistoryEntry.Kind.WRITE));
+        WriteAmplification.computeAmplification(table, FileTotals::byteCount));
     executor.shutdown();
   }
 
