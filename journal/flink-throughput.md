@@ -30,7 +30,9 @@ checkpoint. Here each subtask decides from its own batch, and keeps the rows of 
 no state, and follows a change of the traffic within one batch. Its price is that a hot partition gets a file from every subtask.
 
 The converting operator takes the place of the former `map` in the chain. We compared the job graphs of a stateful query under both releases, and the
-generated ids of its operators are equal, so savepoints restore.
+generated ids of its operators are equal. Equal ids do not show that the state is readable, so `StateVersionOneTest` now restores two savepoints that the previous
+release's connector took at parallelism 2 on a partitioned table: a copy, and a deduplication with keyed state, the latter also at parallelism 3. Every row arrived
+exactly once, with no change to the sink.
 
 ## The missed target
 

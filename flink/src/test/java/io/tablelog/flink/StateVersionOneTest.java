@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.Table;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restores what the connector of commit 667468c stored on Flink 2.3.0. Each fixture has the table
  * and the savepoint of a {@link SequenceJob}. In "pending", the savepoint's only batch is not
  * committed. In "committed", the job stopped with a savepoint whose second batch then committed.
+ * The "sql" fixtures have a {@link SqlSequenceJob} of parallelism 2 on a partitioned table, with
+ * committed batches and a pending one.
  */
 class StateVersionOneTest extends FlinkFixture {
   private static Path getFixturePath(String fixture, String name) {
@@ -37,6 +40,28 @@ class StateVersionOneTest extends FlinkFixture {
     }
     finishFromSavepoint(createSink(), getFixturePath(fixture, "savepoint").toString());
     assertIdsBelow(SequenceJob.ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sql-copy, COPY, 2",
+    "sql-deduplicate, DEDUPLICATE, 2",
+    "sql-deduplicate, DEDUPLICATE, 3"
+  })
+  void resumesSqlJobExactly(String fixture, SqlSequenceJob job, int parallelism) throws Exception {
+    copyTable(fixture);
+    String savepoint = getFixturePath(fixture, "savepoint").toString();
+    var environment =
+        createEnvironment(
+            Map.of(
+                "execution.state-recovery.path",
+                savepoint,
+                "execution.checkpointing.interval",
+                "200ms",
+                "restart-strategy.type",
+                "none"));
+    job.startJob(environment.setParallelism(parallelism), getWarehouse(), 10_000).await();
+    assertIdsBelow(SqlSequenceJob.ROW_COUNT);
   }
 
   @ParameterizedTest
