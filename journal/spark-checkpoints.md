@@ -31,6 +31,19 @@ Spark deletes an offset entry after 100 micro-batches, so a driver that was paus
 The listing after the first entry exposes a stale starter before it can fence a healthy driver. The check reads both the run's own epoch and its successor,
 so that it also notices a checkpoint that was deleted. It costs about 50 ms: the offset takes 113 to 120 ms, and the unfenced marker 66 to 69.
 
+## A review against Spark's sources
+
+A model-made review compared the manager with its callers in Spark 4.1.4, and with the start of a query in 4.2.0. It found three defects.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A query could not restart after the offset entry of its failed first micro-batch was deleted | Spark requires an empty offset log before micro-batch 0, and counts hidden files, such as the epoch | Listings omit epoch files |
+| On a store without create-if-absent, listing a new offset log failed | Spark 4.2 opens the log before its first write. `mkdirs` did nothing then, and Spark's manager later found no directory | A missing directory is also empty after delegation |
+| A paused driver continued after its idle successor had completed the same micro-batch | Commit entries of two drivers are equal, so the driver took the successor's for an earlier copy of its own request. A nondeterministic stateful query would continue from state that the successor had overwritten | The existence check is skipped only for 15 s after the previous entry |
+
+Checking before every commit entry would also cover shorter pauses, at one more request for each trigger. It would not make nondeterministic state safe,
+because with either manager the driver that loses the commit entry can be the last to write the state file.
+
 ## Results
 
 These are three alternating runs of `experiments/streams/run INSTALLATION spark`, with Spark on four cores of a virtual machine and the store and one

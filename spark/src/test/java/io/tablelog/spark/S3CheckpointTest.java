@@ -84,6 +84,21 @@ class S3CheckpointTest extends StreamFixture {
   }
 
   @Test
+  void restartsAfterTheEntryOfAFailedFirstBatchWasDeleted() throws Exception {
+    assertThatThrownBy(
+            () ->
+                createS3Writer(readInput().where("assert_true(id < 0, 'invalid id') IS NULL"))
+                    .format("noop")
+                    .start()
+                    .awaitTermination())
+        .hasStackTraceContaining("invalid id");
+    createManager().delete(new Path(checkpoint, "offsets/0"));
+    createS3Writer(readInput()).toTable("output").awaitTermination();
+
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
   void copiesAFileSourceToAFileSinkOnce() throws Exception {
     String input = directory.resolve("files").toString();
     for (int run = 0; run < 2; run++) {
@@ -137,8 +152,9 @@ class S3CheckpointTest extends StreamFixture {
   }
 
   private List<String> listNames(String child) {
-    return Arrays.stream(createManager().list(new Path(checkpoint, child)))
-        .map(file -> file.getPath().getName())
-        .toList();
+    Path path = new Path(checkpoint, child);
+    var files =
+        new FileContextBasedCheckpointFileManager(path, spark.sessionState().newHadoopConf());
+    return Arrays.stream(files.list(path)).map(file -> file.getPath().getName()).toList();
   }
 }

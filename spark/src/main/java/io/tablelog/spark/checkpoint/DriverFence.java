@@ -27,7 +27,8 @@ final class DriverFence {
 
   private static final Pattern EPOCH_NAME = Pattern.compile(Pattern.quote(EPOCH_PREFIX) + "(\\d+)");
 
-  private static final Duration MAX_UNCONFIRMED_TIME = Duration.ofSeconds(15);
+  /** After this time without an entry, a run checks for a successor before it writes one. */
+  static final Duration MAX_UNCONFIRMED_TIME = Duration.ofSeconds(15);
 
   private final CheckpointBucket bucket;
   private final LongSupplier nanoClock;
@@ -43,6 +44,10 @@ final class DriverFence {
     this.nanoClock = nanoClock;
     this.bucket = bucket;
     this.offsetLog = offsetLog;
+  }
+
+  static boolean isEpochFile(Path path) {
+    return EPOCH_NAME.matcher(path.getName()).matches();
   }
 
   /**

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -39,8 +40,12 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
   private final @Nullable DriverFence fence;
   private final Supplier<CheckpointFileManager> sparkManager;
 
-  /** The successor of the last entry that this manager wrote to the offset log or commit log. */
-  private volatile @Nullable Path nextEntry;
+  /**
+   * Maps the offset log or commit log to the successor of the last entry that this manager wrote.
+   * It expires because the commit entries of two drivers can be equal, so that only {@link #exists}
+   * tells a paused driver that another one has completed its micro-batch.
+   */
+  private final Cache<Path, Path> nextEntries;
 
   /**
    * A starting query lists its offset log three times in a row. This manager's changes reset this.
@@ -60,17 +65,26 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
         access == null ? null : access.bucket(),
         access == null
             ? Suppliers.ofInstance(createSparkManager(root, configuration))
-            : access.sparkManager());
+            : access.sparkManager(),
+        System::nanoTime);
   }
 
   StoreCheckpointFileManager(
-      Path root, @Nullable CheckpointBucket bucket, Supplier<CheckpointFileManager> sparkManager) {
+      Path root,
+      @Nullable CheckpointBucket bucket,
+      Supplier<CheckpointFileManager> sparkManager,
+      LongSupplier nanoClock) {
     this.root = root;
     this.bucket = bucket;
     this.sparkManager = sparkManager;
+    this.nextEntries =
+        Caffeine.newBuilder()
+            .ticker(nanoClock::getAsLong)
+            .expireAfterWrite(DriverFence.MAX_UNCONFIRMED_TIME)
+            .build();
     this.fence =
         bucket != null && CheckpointPaths.isOffsetLog(root)
-            ? new DriverFence(bucket, root, System::nanoTime)
+            ? new DriverFence(bucket, root, nanoClock)
             : null;
   }
 
@@ -113,7 +127,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
     } else if (CheckpointPaths.isProgressLog(root) && root.equals(path.getParent())) {
       long batchId = CheckpointPaths.parseBatchId(path);
       checkFence(current -> current.confirmEntry(batchId));
-      nextEntry = new Path(root, Long.toString(batchId + 1));
+      nextEntries.put(root, new Path(root, Long.toString(batchId + 1)));
     }
   }
 
@@ -172,7 +186,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
 
   private boolean existsInBucket(CheckpointBucket store, Path path) {
     // Spark asks before it creates these two, and creating them has the right outcome in any case.
-    if (path.equals(nextEntry)) {
+    if (path.equals(nextEntries.getIfPresent(root))) {
       return false;
     } else if (path.equals(root) && CheckpointPaths.isProgressLog(root)) {
       return true;
@@ -182,6 +196,12 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
 
   @Override
   public FileStatus[] list(Path directory, PathFilter filter) {
+    // Spark refuses to run micro-batch 0 if the offset log has any file, even a hidden one.
+    return listDirectory(directory, path -> !DriverFence.isEpochFile(path) && filter.accept(path));
+  }
+
+  /** In a bucket, a missing directory is empty, because {@link #mkdirs} may have skipped it. */
+  private FileStatus[] listDirectory(Path directory, PathFilter filter) {
     Supplier<FileStatus[]> listWithSpark = () -> sparkManager.get().list(directory, filter);
     return routeCall(
         store -> {
@@ -190,10 +210,12 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
                 .filter(file -> filter.accept(file.getPath()))
                 .toArray(FileStatus[]::new);
           }
-          // Hadoop would fail on a directory for which mkdirs wrote no marker.
           return store.hasFileOrDirectory(directory) ? listWithSpark.get() : new FileStatus[0];
         },
-        listWithSpark);
+        () ->
+            bucket == null || sparkManager.get().exists(directory)
+                ? listWithSpark.get()
+                : new FileStatus[0]);
   }
 
   @Override

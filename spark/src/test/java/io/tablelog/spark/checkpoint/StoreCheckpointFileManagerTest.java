@@ -32,6 +32,8 @@ class StoreCheckpointFileManagerTest {
   private BiFunction<String, byte[], CompletableFuture<CreateResult>> create =
       memory::createIfAbsent;
 
+  private long clockNanos;
+
   @TempDir java.nio.file.Path directory;
 
   @Test
@@ -80,16 +82,25 @@ class StoreCheckpointFileManagerTest {
 
   @Test
   void checksTheEpochBeforeTheEntryAfterALongPause() {
-    long[] nanos = {0};
     DriverFence paused =
-        new DriverFence(new CheckpointBucket(memory), getOffsetLog(), () -> nanos[0]);
+        new DriverFence(new CheckpointBucket(memory), getOffsetLog(), () -> clockNanos);
     assertThat(paused.confirmEntry(0)).isTrue();
     assertThat(
             new DriverFence(new CheckpointBucket(memory), getOffsetLog(), () -> 0).confirmEntry(1))
         .isTrue();
 
-    nanos[0] = Duration.ofMinutes(1).toNanos();
+    clockNanos = Duration.ofMinutes(1).toNanos();
     assertThat(paused.mayCreateEntry()).isFalse();
+  }
+
+  @Test
+  void findsTheEntryOfASuccessorAfterALongPause() throws IOException {
+    CheckpointFileManager paused = startDriver();
+    writeEntry(paused, 0);
+    writeEntry(startDriver(), 1);
+
+    clockNanos = Duration.ofMinutes(1).toNanos();
+    assertThat(paused.exists(new Path(getOffsetLog(), "1"))).isTrue();
   }
 
   @Test
@@ -124,6 +135,16 @@ class StoreCheckpointFileManagerTest {
   }
 
   @Test
+  void listsADirectoryThatWasCreatedBeforeDelegation() throws IOException {
+    create = (key, content) -> failedFuture(new StorageException("501 NotImplemented", false));
+    CheckpointFileManager driver = startDriver();
+    driver.mkdirs(getOffsetLog());
+    driver.createAtomic(new Path(directory.toString(), "metadata"), false).close();
+
+    assertThat(driver.list(getOffsetLog())).isEmpty();
+  }
+
+  @Test
   void delegatesSettingsThatOnlyHadoopImplements() {
     Configuration configuration = new Configuration(false);
     configuration.set("fs.s3a.aws.credentials.provider", "com.example.VaultProvider");
@@ -140,7 +161,8 @@ class StoreCheckpointFileManagerTest {
                     ? create.apply((String) arguments[0], (byte[]) arguments[1])
                     : method.invoke(memory, arguments));
     CheckpointFileManager local = CheckpointFileManager.create(getOffsetLog(), new Configuration());
-    return new StoreCheckpointFileManager(getOffsetLog(), new CheckpointBucket(store), () -> local);
+    return new StoreCheckpointFileManager(
+        getOffsetLog(), new CheckpointBucket(store), () -> local, () -> clockNanos);
   }
 
   private Path getOffsetLog() {
