@@ -23,3 +23,14 @@ directory. Executors now get their class path through `SPARK_DIST_CLASSPATH`.
 The second run, on two cores, had all 129,600 rows exact after 30 faults in about 350 s, and then hung in its teardown.
 That called `Process.onExit()` for a process that had exited minutes before, and the JDK waits by process id, which the busy
 host had reused. `descendants()` has the same flaw, so the teardown now skips processes that have exited.
+
+## Checkpoints on the store
+
+The streams first kept their checkpoints on the local disk, so no real driver met the checkpoint file manager or its fence. They now use
+`s3a://` on the simulator, and retain two micro-batches. The existing pause ends as soon as the replacement runs a task, before it deletes
+any entry. I kept that fault and its seeded order, and added a longer pause after the last round.
+
+In the first run, on four cores, all 147,225 rows were exact after 27 faults and the longer pause, in 288 s. After the short pause, the old
+driver lost one query to the fence and won the other, so both drivers exited, and a third continued. After the longer pause, the fence stopped one
+query. The other had been paused just after its entry, and Spark failed it because the previous entry was gone. The test therefore
+requires that the driver fails, and not a particular message.

@@ -15,6 +15,8 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.connectorfaults.SerialExecution.Event;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.data.DataEngine;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,10 +59,13 @@ class ConnectorFaultsIT {
                 .setEnvironment(cluster.getEnvironment())
                 .build();
         DataEngine engine = DataEngine.builder().setEnvironment(cluster.getEnvironment()).build();
+        ObjectStore checkpointStore =
+            ObjectStores.openStore(SparkCheckpoints.LOCATION, cluster.getEnvironment());
         Supervisor supervisor = new Supervisor(directory, cluster.getEnvironment())) {
       EventsTable events = EventsTable.createTable(catalog);
       Input input = new Input(directory, catalog, engine);
-      List<Merge> merges = runJobs(cluster, supervisor, input, events);
+      List<Merge> merges =
+          runJobs(cluster, supervisor, input, events, new SparkCheckpoints(checkpointStore));
 
       checkRows(supervisor, SerialExecution.computeRows(events, input.getRowCount(), merges));
       checkHistory(events, merges);
@@ -69,14 +74,17 @@ class ConnectorFaultsIT {
   }
 
   private List<Merge> runJobs(
-      LocalCluster cluster, Supervisor supervisor, Input input, EventsTable events)
+      LocalCluster cluster,
+      Supervisor supervisor,
+      Input input,
+      EventsTable events,
+      SparkCheckpoints checkpoints)
       throws Exception {
-    SparkInstallation spark =
-        new SparkInstallation(supervisor, cluster.getWarehouse(), IS_LONG ? 2 : 1);
+    SparkInstallation spark = new SparkInstallation(supervisor, cluster, IS_LONG ? 2 : 1);
     List<FaultTarget> streams = new ArrayList<>();
     streams.add(new FlinkCluster(supervisor, events, IS_LONG ? 3 : 2));
     for (List<String> writers : Lists.partition(EventsTable.SPARK_WRITERS, IS_LONG ? 1 : 2)) {
-      streams.add(new SparkStreams(spark, writers));
+      streams.add(new SparkStreams(spark, checkpoints, writers));
     }
     SparkMerges merges = new SparkMerges(spark, MERGE_SYNTAX, input, events);
     ClusterNodes nodes = new ClusterNodes(cluster, events);
@@ -111,6 +119,7 @@ class ConnectorFaultsIT {
   private void runStreams(FaultTarget streams, Random random, CountDownLatch remainingTargets)
       throws Exception {
     runRounds(streams, random);
+    streams.injectFinalFault();
     remainingTargets.countDown();
     streams.awaitCompletion();
   }

@@ -22,6 +22,9 @@ interface FaultTarget {
   /** Waits until a process with {@code role} is at work, and applies {@code action} to it. */
   void injectFault(String role, Action action, Random random) throws Exception;
 
+  /** Injects a fault that only this group has, once, after all rounds. */
+  default void injectFinalFault() throws Exception {}
+
   /** Returns when the group's jobs have succeeded, which may need the end of the input. */
   default void awaitCompletion() throws Exception {}
 

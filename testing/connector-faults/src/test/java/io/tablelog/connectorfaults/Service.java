@@ -39,17 +39,26 @@ final class Service {
     return Streams.findLast(copies.stream().filter(ChildProcess::isAlive));
   }
 
+  long countRunningCopies() {
+    return copies.stream().filter(ChildProcess::isAlive).count();
+  }
+
   boolean hasSucceeded() {
     return copies.stream().anyMatch(ChildProcess::hasSucceeded);
   }
 
   void restartIfFailed() throws IOException {
     if (findNewestRunningCopy().isEmpty() && !hasSucceeded()) {
-      assertThat(++failureCount)
-          .as("the failures of %s; see %s", command.name(), Iterables.getLast(copies).logFile())
-          .isLessThan(MAX_FAILURE_COUNT);
-      startCopy();
+      startReplacement();
     }
+  }
+
+  /** Starts a copy in place of one that has failed or is paused. */
+  void startReplacement() throws IOException {
+    assertThat(++failureCount)
+        .as("the failures of %s; see %s", command.name(), Iterables.getLast(copies).logFile())
+        .isLessThan(MAX_FAILURE_COUNT);
+    startCopy();
   }
 
   /** Keeps the service running until {@code condition} holds or the test times out. */

@@ -4,6 +4,7 @@ import io.tablelog.cli.framework.Processes;
 import io.tablelog.connectorfaults.FaultTarget.Action;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 
 /** The drivers of one Spark application, with their executors. */
 record SparkApplication(Service drivers) {
@@ -50,6 +51,30 @@ record SparkApplication(Service drivers) {
             () -> replacement.countProgressReports() > 0 || !replacement.isAlive());
         Processes.sendSignal(driver.process().toHandle(), "CONT");
       }
+    }
+  }
+
+  /** Pauses the only running driver once it runs tasks, and returns it. */
+  ChildProcess pauseOnlyDriver() throws Exception {
+    drivers.superviseUntil(() -> drivers.countRunningCopies() == 1);
+    ChildProcess driver = drivers.findNewestRunningCopy().orElse(null);
+    if (driver != null) {
+      awaitTasks(driver, MAX_TASK_COUNT_BEFORE_FAULT);
+    }
+    if (driver == null || !driver.isAlive()) {
+      return pauseOnlyDriver();
+    }
+    Processes.sendSignal(driver.process().toHandle(), "STOP");
+    return driver;
+  }
+
+  /** Keeps one driver running beside the paused one until {@code condition} holds. */
+  void runReplacementUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      if (drivers.countRunningCopies() < 2) {
+        drivers.startReplacement();
+      }
+      Thread.sleep(500);
     }
   }
 

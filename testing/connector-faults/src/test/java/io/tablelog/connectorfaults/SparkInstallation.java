@@ -1,5 +1,6 @@
 package io.tablelog.connectorfaults;
 
+import io.tablelog.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,8 @@ final class SparkInstallation {
   private final Path home;
   private final String classPath;
 
-  SparkInstallation(Supervisor supervisor, String warehouse, int executorCount) throws IOException {
+  SparkInstallation(Supervisor supervisor, LocalCluster cluster, int executorCount)
+      throws IOException {
     this.supervisor = supervisor;
     this.home = supervisor.getDirectory().resolve("spark-home");
     this.classPath = Files.readString(BUILD_DIRECTORY.resolve("classpath.txt"));
@@ -35,6 +37,13 @@ final class SparkInstallation {
         spark.sql.catalog.lake.lease-timeout 30s
         spark.sql.defaultCatalog lake
         spark.sql.shuffle.partitions 2
+        spark.sql.streaming.checkpointLocation %s
+        spark.sql.streaming.minBatchesToRetain 2
+        spark.hadoop.fs.s3a.endpoint %s
+        spark.hadoop.fs.s3a.endpoint.region us-east-1
+        spark.hadoop.fs.s3a.path.style.access true
+        spark.hadoop.fs.s3a.access.key simulator
+        spark.hadoop.fs.s3a.secret.key simulator
         spark.ui.enabled false
         spark.master.ui.port 0
         spark.worker.ui.port 0
@@ -49,7 +58,9 @@ final class SparkInstallation {
                 System.getProperty("spark.connector"),
                 home,
                 String.join(" ", Supervisor.JVM_OPTIONS),
-                warehouse));
+                cluster.getWarehouse(),
+                SparkCheckpoints.LOCATION,
+                cluster.getStorageEndpoints().get(0)));
   }
 
   Service startApplication(String name, String className, List<String> jobArguments)

@@ -1,14 +1,24 @@
 package io.tablelog.connectorfaults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.tablelog.cli.framework.Processes;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /** A Spark application that runs a stream for each of its writers. */
 final class SparkStreams implements FaultTarget {
   private final SparkApplication application;
+  private final SparkCheckpoints checkpoints;
+  private final List<String> writers;
 
-  SparkStreams(SparkInstallation spark, List<String> writers) throws IOException {
+  SparkStreams(SparkInstallation spark, SparkCheckpoints checkpoints, List<String> writers)
+      throws IOException {
+    this.checkpoints = checkpoints;
+    this.writers = writers;
     application =
         new SparkApplication(
             spark.startApplication("driver-" + writers.get(0), "StreamJob", writers));
@@ -25,6 +35,27 @@ final class SparkStreams implements FaultTarget {
     while (!isInjected) {
       isInjected = application.tryInjectFault(role.equals("stream driver"), action, random);
     }
+  }
+
+  /**
+   * Pauses a driver until its replacement has deleted the checkpoint entries that it will write
+   * next. Create-if-absent then accepts those, so only the epoch can fence the driver.
+   */
+  @Override
+  public void injectFinalFault() throws Exception {
+    ChildProcess paused = application.pauseOnlyDriver();
+    Map<String, Long> nextBatchIds =
+        Maps.toMap(writers, writer -> checkpoints.readBatchIds(writer).getMax() + 1);
+    for (String writer : writers) {
+      application.runReplacementUntil(
+          () -> checkpoints.readBatchIds(writer).getMin() > nextBatchIds.get(writer));
+      assertThat(checkpoints.listOffsetLog(writer)).contains(".tablelog-epoch-2");
+    }
+    Processes.sendSignal(paused.process().toHandle(), "CONT");
+    assertThat(paused.process().waitFor())
+        .as("the exit code; see %s", paused.logFile())
+        .isNotZero();
+    System.out.printf("A driver failed after its entries were deleted: %s%n", paused.logFile());
   }
 
   @Override

@@ -16,6 +16,7 @@ public final class StreamJob {
 
   public static void main(String[] writers) throws Exception {
     SparkSession spark = SparkSession.builder().getOrCreate();
+    String checkpointRoot = spark.conf().get("spark.sql.streaming.checkpointLocation");
     List<StreamingQuery> queries = new ArrayList<>();
     for (String writer : writers) {
       queries.add(
@@ -25,7 +26,7 @@ public final class StreamJob {
               .selectExpr("'" + writer + "' AS writer", "id", "int(id % 3) AS p", "0 AS revision")
               .coalesce(2)
               .writeStream()
-              .option("checkpointLocation", Path.of(writer).toUri().toString())
+              .option("checkpointLocation", checkpointRoot + "/" + writer)
               .toTable("events"));
     }
     while (!Files.exists(Path.of("end-of-input"))) {
