@@ -66,6 +66,7 @@ class S3aSettingsIT extends SparkFixture {
       DriverResources.getCurrent().closeWarehouses();
     } finally {
       hadoop.unset(CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH);
+      hadoop.getPropsWithPrefix(PREFIX).keySet().forEach(option -> hadoop.unset(PREFIX + option));
     }
   }
 
