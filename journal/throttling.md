@@ -28,10 +28,25 @@ the first million keys. Steps now have 25,000 files and delete in turn, so each 
 | The same, on three cores of a busy host | 2,860 (82%); done in 350 s | 300; 203 | 627 |
 | As the first, while the servers' own cleanup was also on | 3,000 (85%) sent; 80% done when the run ended | 212; 207 | 879 |
 | Three storage nodes, each with a third of the limit | 1,600 (46%); 63% done | 191; 208 | 841 |
+| Three storage nodes with one limit, on three cores beside builds | 2,790 (80%); done in 358 s | 856; 214 | 1,184, before the deletions |
 
 The third row was a mistake in the setup. It sent about 1.1 million keys to delete 0.8 million, so I infer that two cleaners shared the limit and deleted the same files.
 The fourth is a miss that I had not expected. A node's share is eleven requests a second, and the client chooses endpoints by requests in flight, not evenly, so the busiest node
-sets the rate. S3 has no limit for each endpoint, so the client was not changed. One limit for all nodes would need them to coordinate on every request.
+sets the rate. S3 has no limit for each endpoint, so the client was not changed. The simulator was: each node now asks the first one, during the request's simulated latency.
+The later rows have that accounting.
+
+## Concurrent passes
+
+Two passes do repeat each other, because each read the log's progress only when it began.
+
+| Option | Outcome |
+|---|---|
+| A lease on cleanup | Not built. It needs a new log record, and a killed pass would delay the next. |
+| Skip the steps that the log has recorded | Not built. The later pass would catch up, and then repeat each current step. |
+| End a pass that was overtaken | Not built. `purge` would return before the files are gone. |
+| After repeating a recorded step, wait for the other pass | Chosen. It waits three times as long as its own step took, and then resumes. In the simulation's test, at most 2 of 20 steps are repeated. |
+
+The cost is one read of the head after each step but the last. A step never splits a commit, so two passes still both delete the files of a single large one.
 
 ## Retries and hedging
 
