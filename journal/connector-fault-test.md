@@ -34,3 +34,6 @@ In the first run, on four cores, all 147,225 rows were exact after 27 faults and
 driver lost one query to the fence and won the other, so both drivers exited, and a third continued. After the longer pause, the fence stopped one
 query. The other had been paused just after its entry, and Spark failed it because the previous entry was gone. The test therefore
 requires that the driver fails, and not a particular message.
+
+On two cores, all 278,625 rows were exact after 38 faults and the longer pause, after which the fence stopped the driver. That run took 561 s, and an earlier one
+with local checkpoints 376 s. The longer pause and its replacement driver took about 110 s. The host's load differed, so I cannot attribute the rest.
