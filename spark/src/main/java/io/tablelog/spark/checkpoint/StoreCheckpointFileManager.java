@@ -41,9 +41,9 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
   private final Supplier<CheckpointFileManager> sparkManager;
 
   /**
-   * Maps the offset log or commit log to the successor of the last entry that this manager wrote.
-   * It expires because the commit entries of two drivers can be equal, so that only {@link #exists}
-   * tells a paused driver that another one has completed its micro-batch.
+   * Maps the offset log to the successor of the last entry that this manager wrote, which the fence
+   * protects. The commit entries of two drivers can be equal, so that only {@link #exists} tells a
+   * paused driver that another one has completed its micro-batch.
    */
   private final Cache<Path, Path> nextEntries;
 
@@ -124,7 +124,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
       writeWithSpark(path, content, overwrites);
     } else if (!isStored.get()) {
       throw new FileAlreadyExistsException(path.toString());
-    } else if (CheckpointPaths.isProgressLog(root) && root.equals(path.getParent())) {
+    } else if (fence != null && root.equals(path.getParent())) {
       long batchId = CheckpointPaths.parseBatchId(path);
       checkFence(current -> current.confirmEntry(batchId));
       nextEntries.put(root, new Path(root, Long.toString(batchId + 1)));

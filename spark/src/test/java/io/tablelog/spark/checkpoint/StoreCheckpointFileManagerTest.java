@@ -104,6 +104,16 @@ class StoreCheckpointFileManagerTest {
   }
 
   @Test
+  void findsTheCommitEntryOfASuccessorWithoutDelay() throws IOException {
+    Path commitLog = new Path(directory.resolve("commits").toString());
+    CheckpointFileManager paused = createManager(commitLog);
+    paused.createAtomic(new Path(commitLog, "0"), false).close();
+    createManager(commitLog).createAtomic(new Path(commitLog, "1"), false).close();
+
+    assertThat(paused.exists(new Path(commitLog, "1"))).isTrue();
+  }
+
+  @Test
   void recognizesItsOwnWriteAfterALostResponse() throws IOException {
     create =
         (key, content) ->
@@ -153,6 +163,10 @@ class StoreCheckpointFileManagerTest {
   }
 
   private CheckpointFileManager startDriver() {
+    return createManager(getOffsetLog());
+  }
+
+  private CheckpointFileManager createManager(Path root) {
     ObjectStore store =
         Reflection.newProxy(
             ObjectStore.class,
@@ -160,9 +174,9 @@ class StoreCheckpointFileManagerTest {
                 method.getName().equals("createIfAbsent")
                     ? create.apply((String) arguments[0], (byte[]) arguments[1])
                     : method.invoke(memory, arguments));
-    CheckpointFileManager local = CheckpointFileManager.create(getOffsetLog(), new Configuration());
+    CheckpointFileManager local = CheckpointFileManager.create(root, new Configuration());
     return new StoreCheckpointFileManager(
-        getOffsetLog(), new CheckpointBucket(store), () -> local, () -> clockNanos);
+        root, new CheckpointBucket(store), () -> local, () -> clockNanos);
   }
 
   private Path getOffsetLog() {
