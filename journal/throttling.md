@@ -29,11 +29,12 @@ the first million keys. Steps now have 25,000 files and delete in turn, so each 
 | As the first, while the servers' own cleanup was also on | 3,000 (85%) sent; 80% done when the run ended | 212; 207 | 879 |
 | Three storage nodes, each with a third of the limit | 1,600 (46%); 63% done | 191; 208 | 841 |
 | Three storage nodes with one limit, on three cores beside builds | 2,790 (80%); done in 358 s | 856; 214 | 1,184, before the deletions |
+| The same, beside only an idle-priority build | 2,720 (78%); done in 368 s | 1,471; 207 | 2,022, before the deletions |
 
 The third row was a mistake in the setup. It sent about 1.1 million keys to delete 0.8 million, so I infer that two cleaners shared the limit and deleted the same files.
 The fourth is a miss that I had not expected. A node's share is eleven requests a second, and the client chooses endpoints by requests in flight, not evenly, so the busiest node
 sets the rate. S3 has no limit for each endpoint, so the client was not changed. The simulator was: each node now asks the first one, during the request's simulated latency.
-The later rows have that accounting.
+The later rows have that accounting. Their p99 before the deletions is no useful baseline, probably because six JVMs were still warming up on three cores.
 
 ## Concurrent passes
 
