@@ -42,6 +42,22 @@ The benchmark now reads 16 files at once, as engines do. That is a change to the
 Iceberg's clients reach only the snapshots in a load, and 30 a second cannot all be there. With a thinned list, `TIMESTAMP AS OF` would silently return an older version. So the snapshot log names the first version of each gap,
 and such a query fails. A suffix of the table's name reaches every version. We first used Delta Lake's `T@v12`, but Trino reports any name with an at sign as missing.
 
+An old version reuses the head's manifests unless a column's type differs. A model-made review found that this comparison missed a column that was widened and then dropped: the old version read `double` bounds as `float`,
+and a filter silently lost the file. A dropped column's type is unknown, so such a version now gets its own manifests. The same review of delete files, leases, the sweep and the freshness of loads found no other wrong row.
+
+### Incremental reads
+
+An incremental read should be right or fail, but one without a start returns nothing. In Iceberg 1.12's source it visits only the current snapshot, and reads nothing that an ordinary scan does not. We found no metadata that fails it alone, and built none of these options.
+
+| Option | Why not |
+|---|---|
+| Call each snapshot an append of all its files | A read from that snapshot inclusive would return every old row again, and append scans ignore delete files. |
+| Omit the summary, so that the operation is null | The specification requires it, and it has the totals that engines plan with. |
+| List the parent as an append with an unreadable manifest list | `all_files` and `all_manifests` would fail, and `snapshots` would show a version that never existed. |
+| List an empty delete manifest, which a changelog refuses | It does not affect append scans, and a copy-on-write table must suit readers that refuse deletes. |
+
+`IncrementalScanTest` shows that append scans give the same results on Iceberg's own table of overwrites. The empty changelog has no such counterpart, because Iceberg's overwrites mark their files.
+
 ### Planning on the server by default
 
 Spark 4.1 always names its snapshot. Spark 4.0 and plain Java scans do not, and such a plan is [refused](iceberg-request-rules.md). In Iceberg's source, none of them sets a header that tells them apart, so a default would break the others.

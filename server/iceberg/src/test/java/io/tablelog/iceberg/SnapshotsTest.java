@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.client.Append;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Value;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -83,6 +87,30 @@ final class SnapshotsTest extends CatalogFixture {
     assertThat(planFiles(startLoad(server, TABLE + suffix, 2).join().newScan()))
         .isEqualTo(expectedFiles);
     assertThat(planFiles(startLoad(server, TABLE + ":v1", 2).join().newScan())).isEmpty();
+  }
+
+  @Test
+  void prunesAnOldVersionByAColumnThatWasWidenedAndDropped() {
+    table.alterTable(SchemaChange.addColumn("score", PrimitiveType.FLOAT));
+    Value score = Value.ofDouble(1.5);
+    long version;
+    try (Append append = table.beginAppend()) {
+      append.addFile(
+          DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setByteCount(1_000)
+              .setRowCount(100)
+              .addPartitionValue(2, Value.ofLong(0))
+              .addStatistics(new ColumnStatistics(3, 0, 0, score, score))
+              .build());
+      version = append.commitWithoutBatchId().version();
+    }
+    table.alterTable(SchemaChange.widenColumn("score", PrimitiveType.DOUBLE));
+    table.alterTable(SchemaChange.dropColumn("score"));
+    BaseTable loaded = startLoad(server, TABLE + ":v" + version, 2).join();
+
+    assertThat(planFiles(loaded.newScan().filter(Expressions.equal("score", 1.5f))))
+        .isEqualTo(listExpectedFiles());
   }
 
   @Test

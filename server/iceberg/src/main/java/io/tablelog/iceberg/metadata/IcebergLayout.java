@@ -97,16 +97,16 @@ public final class IcebergLayout {
     return SchemaParser.toJson(schema);
   }
 
-  /** A manifest stores the partition columns' names, and bounds in their columns' encodings. */
-  public boolean canReuseManifestsOf(IcebergLayout previous) {
-    return definition.getPartitionFields().equals(previous.definition.getPartitionFields())
-        && previous.schema.columns().stream()
+  /**
+   * A manifest stores the partition columns' names, and bounds in their columns' encodings. It
+   * keeps the bounds of a column that {@code other} has dropped, whose encoding is then unknown.
+   */
+  public boolean canReuseManifestsOf(IcebergLayout other) {
+    return definition.getPartitionFields().equals(other.definition.getPartitionFields())
+        && schema.columns().stream()
             .filter(column -> column.type().isPrimitiveType())
-            .allMatch(
-                column -> {
-                  Type type = schema.findType(column.fieldId());
-                  return type == null || type.equals(column.type());
-                });
+            .filter(column -> column.fieldId() <= other.definition.getLastFieldId())
+            .allMatch(column -> column.type().equals(other.schema.findType(column.fieldId())));
   }
 
   /** Returns the Iceberg table's properties. */
