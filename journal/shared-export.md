@@ -90,7 +90,31 @@ The second row ran with a profiler. The four changes landed together, and each o
 | Our own encoder of data manifests | 7.7 to 5.4 µs a file in a loop, of which 2.9 are deflate. The profile had 45% of Iceberg's writer in unbuffered writes, but missed deflate, so we expected more. |
 | The warm-up loads one table over REST. | Most of the restart's gain, we assume |
 
-On the busy host, one run also failed 132 of 31,294 loads at 2,000 a second, and had a median of 1.4 s. A restart needs about three cores for 14 s, so it is the first thing to miss its target when processors are short. We did not profile the restart.
+On the busy host, one run also failed 132 of 31,294 loads at 2,000 a second, and had a median of 1.4 s. A restart needs about three cores for 14 s, so it is the first thing to miss its target when processors are short.
+
+### The first loads after a restart
+
+We restarted the standby of a table with 5 million files and 30 appends a second, and sent it 200 loads and 10 server plans a second as soon as it was ready. All processes shared three cores of a saturated host, with heaps of 2.5 GB,
+no maintenance and no native plans. So these figures compare builds, and do not replace the manual's.
+
+The roofline is about 0.35 s: four rounds of reads to open the table, a log write for the lease, a head probe, and a round of PUTs. A timestamp after each step gave these milliseconds in five restarts.
+
+| Open the table | Open the lease | Probe the head | Read the unpublished entries | Encode | Write |
+|---|---|---|---|---|---|
+| 326 to 761 | 172 to 293 | 39 to 459 | 8 to 4,271 | 229 to 768 | 53 to 124 |
+
+In async-profiler's profile of a slow restart, GET requests took 42% of the processor time, the JIT compiler 18%, Jetty 14% and the export's encoding 1%. A restart is slow when the published export is older than the checkpoint.
+Its entries are then not in the cached tail, so the server searches the whole log for the first one, and requests each object through a client that is not yet compiled.
+
+| Attempt | Read the entries | Slowest load of each restart |
+|---|---|---|
+| None | 8 to 4,271 | 2,369, 2,725, 3,665, 4,639, 6,743 |
+| Read the entries while the lease opens. Dropped: the publisher's check already starts that read. | 822 and 5,068 | 2,745, 7,526 |
+| Read them from the log's packs, 16 objects a request. Kept. | 6 to 27 | 1,987, 2,000, 2,180, 2,188, 9,162 |
+| The same as committed, but without the class data archive | 4 to 57 | 1,329, 2,586, 3,669, 4,085 |
+
+The median fell from 3.7 to 2.2 s, but the slowest run of all had the packs. Its export was 525 versions old, and the head probe took 5.2 s. We did not find out why; the packs hold only 256 objects, so the probe may have waited behind single requests.
+A fast restart still takes 2.7 to 3.9 processor-seconds until its first response, so it is bound by processors and not by the store.
 
 ## What is left
 

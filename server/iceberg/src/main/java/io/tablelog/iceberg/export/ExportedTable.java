@@ -7,6 +7,7 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
@@ -15,6 +16,7 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.metadata.ExportFiles;
@@ -113,6 +115,19 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
       }
     }
     return entries;
+  }
+
+  /**
+   * Starts to read the entries since the published export from the log's packs. A new server would
+   * otherwise search the whole log for the first of them, and then request each object.
+   */
+  void prefetchUnpublishedEntries(TableState head) {
+    ExportReference export = Exports.getExport(head.getHeader().getExportsList(), icebergFormat);
+    if (export.hasRoot()) {
+      // Most log objects hold at least one entry.
+      long firstSequence = head.getSequence() - (head.getVersion() - export.getVersion());
+      getEngine().getLog().prefetchPacks(Math.max(1, firstSequence), head.getSequence());
+    }
   }
 
   /** Returns whether a result of {@link #readEntries} has {@code entryCount} entries to replay. */

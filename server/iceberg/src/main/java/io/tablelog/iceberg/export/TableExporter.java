@@ -47,6 +47,7 @@ public final class TableExporter {
             .executor(table.resources().threads().versions())
             .maximumSize(MAX_CACHED_VERSION_COUNT)
             .buildAsync();
+    table.getEngine().findState().ifPresent(table::prefetchUnpublishedEntries);
   }
 
   /** Starts to bring the base export to the head, if that is due. */
