@@ -36,3 +36,9 @@ log is compared with that copy. [promise-check.md](../docs/promise-check.md) has
 - A process that is killed while it writes a baseline pins a version for two minutes. A purge meanwhile is incomplete, and names that lease.
 - Of two concurrent purges, one once ended incomplete without naming a delay, and the other with "The current checkpoint has not been loaded yet",
   after the faults had stopped. Neither claimed success. Two scenarios of passes that race checkpoints did not reproduce it, so the cause is unknown.
+
+## A reopened table missed its baseline
+
+Simulation seed 10519 failed while the seeded bugs ran: a cleaner reported a superseded baseline as damaged, with no fault active. A `LogReader` learned
+baselines only from objects that it fetched. The log cache outlives an idle table's engine, so the next engine found the newest objects there, and knew only
+the baseline that older ones named. Cache hits now count too, and that seed passes on the same commit.

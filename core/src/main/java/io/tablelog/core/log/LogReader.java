@@ -55,9 +55,12 @@ public final class LogReader {
   /** Returns the object if it is in memory, unless it may have been redacted since. */
   public @Nullable LogFile findCached(long sequence) {
     LogFile file = cache.findFile(table, sequence);
-    return file != null
-            && sequence <= getBaseline().getSequence()
-            && LogRedaction.hasValues(file.body())
+    if (file == null) {
+      return null;
+    }
+    // An earlier reader of this table may have cached the object.
+    recordBaseline(file);
+    return sequence <= getBaseline().getSequence() && LogRedaction.hasValues(file.body())
         ? null
         : file;
   }
@@ -180,10 +183,14 @@ public final class LogReader {
   }
 
   LogFile addToCache(LogFile file) {
+    recordBaseline(file);
+    cache.addFile(table, file);
+    return file;
+  }
+
+  private void recordBaseline(LogFile file) {
     baseline.accumulateAndGet(
         file.body().getBaseline(),
         (known, named) -> named.getSequence() > known.getSequence() ? named : known);
-    cache.addFile(table, file);
-    return file;
   }
 }
