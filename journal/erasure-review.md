@@ -42,3 +42,6 @@ log is compared with that copy. [promise-check.md](../docs/promise-check.md) has
 Simulation seed 10519 failed while the seeded bugs ran: a cleaner reported a superseded baseline as damaged, with no fault active. A `LogReader` learned
 baselines only from objects that it fetched. The log cache outlives an idle table's engine, so the next engine found the newest objects there, and knew only
 the baseline that older ones named. Cache hits now count too, and that seed passes on the same commit.
+
+The same run showed that 20,000 random seeds no longer reach a conflict check below the baseline: it needs a transaction on an expired snapshot, which the
+random workload never begins on purpose. That seeded bug now runs against the scripted scenario that does.

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Applies each seeded bug to a copy of the sources, and fails unless the simulation detects it.
 # Usage: run-mutations.sh [NAME...], where verification/mutations/NAME.patch exists.
-# A patch named overload-* runs against the overload simulation.
+# A patch named overload-* runs against the overload simulation. One with a line
+# "Scenario: Class#method" runs against that scripted scenario, because few random seeds reach it.
 set -euo pipefail
 source "$(dirname "$0")/build-class-path.sh"
 max_seed_count=20000
@@ -19,6 +20,16 @@ find_failing_seed() {
   grep -m 1 '^seed ' "$work_directory/output"
 }
 
+# Takes a directory of overriding classes. Succeeds only if the patch's scenario, or else one of the
+# seeds in the other arguments, fails.
+find_violation() {
+  if [[ -z $scenario ]]; then
+    find_failing_seed "$@"
+  else
+    java -cp "$1:$class_path" io.tablelog.verification.ScenarioRunner "$scenario" 2> /dev/null | grep '^scenario '
+  fi
+}
+
 names=("$@")
 if ((${#names[@]} == 0)); then
   for patch_file in "$module"/mutations/*.patch; do
@@ -30,15 +41,16 @@ missed_count=0
 for name in "${names[@]}"; do
   patch_file="$PWD/$module/mutations/$name.patch"
   [[ $name == overload-* ]] && is_overload=true || is_overload=false
+  scenario=$(sed -n 's/^Scenario: //p' "$patch_file")
   copy="$work_directory/$name"
   mkdir -p "$copy/classes"
   sed -n 's|^--- a/||p' "$patch_file" | tar -cf - -T - | tar -xf - -C "$copy"
   patch --silent --strip=1 --directory="$copy" < "$patch_file"
   find "$copy" -name '*.java' -exec javac -proc:none -nowarn -cp "$class_path" -d "$copy/classes" {} +
-  if violation=$(find_failing_seed "$copy/classes" 0 "$max_seed_count"); then
+  if violation=$(find_violation "$copy/classes" 0 "$max_seed_count"); then
     seed=${violation#seed }
-    if find_failing_seed "$work_directory" "${seed%%:*}" 1; then
-      echo "That seed also fails without $name" >&2
+    if find_violation "$work_directory" "${seed%%:*}" 1; then
+      echo "That run also fails without $name" >&2
       exit 1
     fi
     echo "detected $name: ${violation:0:160}"
