@@ -41,8 +41,9 @@ A model-made review compared the manager with its callers in Spark 4.1.4, and wi
 | On a store without create-if-absent, listing a new offset log failed | Spark 4.2 opens the log before its first write. `mkdirs` did nothing then, and Spark's manager later found no directory | A missing directory is also empty after delegation |
 | A paused driver continued after its idle successor had completed the same micro-batch | Commit entries of two drivers are equal, so the driver took the successor's for an earlier copy of its own request. A nondeterministic stateful query would continue from state that the successor had overwritten | The existence check is skipped only for 15 s after the previous entry |
 
-Checking before every commit entry would also cover shorter pauses, at one more request for each trigger. It would not make nondeterministic state safe,
-because with either manager the driver that loses the commit entry can be the last to write the state file.
+That left a takeover within 15 s undetected, which Spark's manager detects, so the check now precedes every commit entry. It costs one request for each trigger:
+three runs on eight cores of a shared machine had medians of 454, 462 and 465 ms, against the 440 to 454 below, so the target of 450 ms is missed by that request.
+With either manager, a driver that loses the commit entry can still be the last to write a nondeterministic query's state file.
 
 ## Results
 
