@@ -32,7 +32,7 @@ Delta Lake gave no report within 11 minutes. With 6 writers and 40,000 rows on a
 `ConcurrentAppendException`. We also gave the statement comparison too short a timeout: after 600 s, the run with Delta Lake on the store was
 still in a merge. The other three took 397 to 523 s.
 
-## Results and open questions
+## The first results
 
 We ran the full scenario once on `4e9538e` and once on `f767ab2`. Both runs were valid, with an append p99 of 489 and 491 ms and at most 1,919 files.
 We have not profiled these runs, so the causes of the following are unknown:
@@ -42,3 +42,27 @@ We have not profiled these runs, so the causes of the following are unknown:
 - The first run logged six warnings that a server did not answer, although no fault was injected. The second logged none.
 - On an idle table, a one-user delete takes 0.40 to 0.48 of Iceberg's time, against a target of a third. Merges and upserts take 0.06 to 0.26 of a peer's time.
 - A clean scan on disk took 719 ms against Iceberg's 490. An [earlier comparison](spark-row-changes.md#speed), with 4 million rows on a loaded host, had the opposite order.
+
+## An hour on separate machines
+
+No available machine could run the scenario alone for an hour, so the jobs now spread over several. Each machine runs the same command with its own index, and they
+exchange readiness and samples as objects in the store. That needs no port and no agent.
+
+| Commit | Median hold | Expired holds | Slowest append |
+|---|---|---|---|
+| `c3319fc`, 3 minutes | 313 ms | 3 of 37 | lost: we released the machines before the report was written |
+| `0931135`, 3 minutes, with previews | 206 ms, of the first 28 | none of those | 928 ms |
+| `5554528`, an hour, also with doubled requests in a hold | 150 ms | 2 of 572 | 1,172 ms |
+
+The last step mixes two causes, because holds also shorten as the drivers' code is compiled: the hour's median was 165 ms after ten minutes.
+
+The two slowest appends of the second run were the first micro-batches of Spark streams, whose warm-up ran only `INSERT`. We added a real stream to the warm-up. The first attempt at
+the hour then never started: the inserts had used the stream's writer id, and the sink rightly refused a new checkpoint for it. The warm-up did not help either. Two first
+micro-batches still took 1.1 s, one second into the run, when all jobs start at once.
+
+The other two appends over a second were from Java writers, and overlapped no hold. We did not trace them. The simulator's slowest single PUTs take 1.0 to 1.5 s in other runs.
+Java appends that were due from 150 ms before a hold to 100 ms after it (6,455) had a p99 of 446 ms, and those with no hold from 100 ms before to 1.2 s after they were due (82,026) had 407 ms.
+Clients logged five times that a server was silent for 199 ms, with no fault injected. In the second run, the committer's last 14 collector pauses were under 30 ms, so our guess of long pauses was not confirmed.
+
+The file count, sampled each minute from the third on, stayed between 656 and 1,190, and was 669 at the end. Its peaks come every five minutes, as the large merges do.
+A delete takes 13 s here, against 5.6 s on one machine. It reads every file's key column through the tunnels; we did not profile that.
