@@ -2,12 +2,17 @@ package io.tablelog.client;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 
 /**
- * A blind append. It reads nothing, so it never conflicts, and costs one log write.
+ * A blind append. It reads nothing, and costs one log write. Its only conflict is a schema change
+ * that gives the name of one of its fields to another field.
  *
  * <pre>{@code
  * try (Append append = table.beginAppend()) {
@@ -19,16 +24,23 @@ import java.util.concurrent.CompletableFuture;
 public final class Append implements TableWrite {
   private final TableSession session;
   private final PendingCommit commit;
+  private final Schema initialSchema;
+
+  /** The schemas that {@link #getDefinition} has returned. */
+  private final Set<Schema> returnedSchemas = new CopyOnWriteArraySet<>();
 
   Append(TableSession session, PendingCommit commit) {
     this.session = session;
     this.commit = commit;
+    this.initialSchema = session.getDefinition().getSchema();
   }
 
   /** Returns the newest definition that the table handle has seen. */
   @Override
   public TableDefinition getDefinition() {
-    return session.getDefinition();
+    TableDefinition definition = session.getDefinition();
+    returnedSchemas.add(definition.getSchema());
+    return definition;
   }
 
   @Override
@@ -42,13 +54,18 @@ public final class Append implements TableWrite {
   }
 
   @Override
+  public void setDefinitionCheck(DefinitionCheck check) {
+    commit.setDefinitionCheck(check);
+  }
+
+  @Override
   public void setOperation(String operation) {
     commit.setOperation(operation);
   }
 
   @Override
   public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
-    return commit.sendRequest(batch, CommitRequest::newBuilder);
+    return commit.sendRequest(batch, CommitRequest::newBuilder, this::createDefaultCheck);
   }
 
   @Override
@@ -60,5 +77,16 @@ public final class Append implements TableWrite {
   @Override
   public void close() {
     var unused = commit.close();
+  }
+
+  private DefinitionCheck createDefaultCheck() {
+    List<Schema> written =
+        returnedSchemas.isEmpty() ? List.of(initialSchema) : List.copyOf(returnedSchemas);
+    return current ->
+        written.stream()
+            .flatMap(
+                schema ->
+                    DefinitionCheck.rejectReplacedFields(schema).findConflict(current).stream())
+            .findFirst();
   }
 }

@@ -114,13 +114,15 @@ public final class AsyncCatalog {
               if (!head.getExists()) {
                 throw createNotFoundException(name);
               }
-              return createHandle(
+              TableSession session =
                   createSession(
                       new LeaseTarget(handleScheduler, service, name, head.getIncarnation()),
                       service,
                       head.getVersion(),
                       head.getDefinitionVersion(),
-                      TableDefinition.fromProto(head.getDefinition())));
+                      TableDefinition.fromProto(head.getDefinition()));
+              session.recordResponder(head);
+              return createHandle(session);
             });
   }
 

@@ -234,6 +234,11 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
+    return commitFiles(files, batch, DefinitionCheck.NONE);
+  }
+
+  public CompletableFuture<Committed> commitFiles(
+      Collection<DataFile> files, BatchId batch, DefinitionCheck check) {
     return Futures.callOperation(
         () -> {
           FileList list = FileList.of(PendingCommit.describeAsNew(files));
@@ -245,18 +250,24 @@ public final class AsyncTable {
                     throw Failures.translatePreparationFailure(failure);
                   })
               .thenCompose(
-                  unused -> commitExistingFiles(DataChange.newBuilder(), list, batch, "append"));
+                  unused ->
+                      commitExistingFiles(DataChange.newBuilder(), list, batch, "append", check));
         });
   }
 
   public CompletableFuture<Committed> importFiles(
       String location, Collection<DataFile> files, BatchId batch) {
+    return importFiles(location, files, batch, DefinitionCheck.NONE);
+  }
+
+  public CompletableFuture<Committed> importFiles(
+      String location, Collection<DataFile> files, BatchId batch, DefinitionCheck check) {
     DataChange.Builder change =
         DataChange.newBuilder().setKind(DataChange.Kind.IMPORT).setImportLocation(location);
     FileList list = FileList.of(PendingCommit.describeAsNew(files));
     return catalog
         .checkOutsideTables(location, list)
-        .thenCompose(unused -> commitExistingFiles(change, list, batch, "import"));
+        .thenCompose(unused -> commitExistingFiles(change, list, batch, "import", check));
   }
 
   BatchId generateBatchId() {
@@ -332,12 +343,17 @@ public final class AsyncTable {
   }
 
   private CompletableFuture<Committed> commitExistingFiles(
-      DataChange.Builder change, FileList files, BatchId batch, String operation) {
+      DataChange.Builder change,
+      FileList files,
+      BatchId batch,
+      String operation,
+      DefinitionCheck check) {
     Function<FileSet, CompletableFuture<Committed>> commitSet =
         added -> {
           CommitRequest.Builder request = CommitRequest.newBuilder();
           request.getRecordBuilder().getEntryBuilder().setData(change.setAdded(added));
-          return session.sendCommit(session.labelRequest(request, batch, operation));
+          return session.sendCommit(
+              session.labelRequest(request, batch, operation), check, preview -> {});
         };
     if (files.getEncodedByteCount() <= MAX_INLINE_BYTE_COUNT) {
       return commitSet.apply(FileSets.createInline(files));

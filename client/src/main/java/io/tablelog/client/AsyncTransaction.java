@@ -18,6 +18,7 @@ import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -156,6 +157,10 @@ public final class AsyncTransaction {
     commit.cancelRemovals(files);
   }
 
+  public void setDefinitionCheck(DefinitionCheck check) {
+    commit.setDefinitionCheck(check);
+  }
+
   public void setOperation(String operation) {
     commit.setOperation(operation);
   }
@@ -226,6 +231,7 @@ public final class AsyncTransaction {
     return Failures.callTranslated(
         () -> {
           CommitRequest.Builder request = createRequest();
+          DefinitionCheck check = commit.getDefinitionCheck(this::createDefaultCheck);
           return commit
               .stageRemovals()
               .thenCompose(
@@ -235,9 +241,8 @@ public final class AsyncTransaction {
                         .getEntryBuilder()
                         .getDataBuilder()
                         .setRemoved(removed);
-                    return session
-                        .getService()
-                        .checkConflicts(
+                    return new DefinitionCondition(session, check, this::sendConflictCheck)
+                        .sendRequest(
                             session.labelRequest(request, commit.generateBatchId(), "check"));
                   })
               .thenAccept(
@@ -259,7 +264,8 @@ public final class AsyncTransaction {
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {
     return completeRemovals()
-        .thenCompose(unused -> commit.sendRequest(batch, this::createRequest))
+        .thenCompose(
+            unused -> commit.sendRequest(batch, this::createRequest, this::createDefaultCheck))
         .whenComplete(
             (committed, failure) -> {
               if (failure != null
@@ -331,6 +337,26 @@ public final class AsyncTransaction {
             failure -> {
               throw Failures.translatePreparationFailure(failure);
             });
+  }
+
+  private CompletableFuture<CommitResponse> sendConflictCheck(CommitRequest request) {
+    return session
+        .getService()
+        .checkConflicts(request)
+        .thenApply(
+            response ->
+                response.hasRefusal()
+                    ? CommitResponse.newBuilder().setRefusal(response.getRefusal()).build()
+                    : CommitResponse.getDefaultInstance());
+  }
+
+  /** A compaction and a restore identify fields by id, so no name matters to them. */
+  private DefinitionCheck createDefaultCheck() {
+    synchronized (commit) {
+      return restoredVersion == 0 && compactionScans.isEmpty() && commit.hasAddedFiles()
+          ? DefinitionCheck.rejectReplacedFields(snapshot.getDefinition().getSchema())
+          : DefinitionCheck.NONE;
+    }
   }
 
   private CommitRequest.Builder createRequest() {

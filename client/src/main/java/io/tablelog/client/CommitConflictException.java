@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Something that the transaction read or removes changed after its read version. Call {@link
- * Transaction#advanceReadVersion} and redo what changed, or begin a new transaction.
+ * Transaction#advanceReadVersion} and redo what changed, or begin a new transaction. Any write also
+ * conflicts with a definition that its {@link DefinitionCheck} rejects.
  */
 public final class CommitConflictException extends CommitRefusedException {
   private static final long serialVersionUID = 1;

@@ -74,7 +74,7 @@ final class Failures {
   static CommitRefusedException translateRefusal(Refusal refusal) {
     String message = refusal.getMessage();
     return switch (refusal.getReason()) {
-      case CONFLICT, FILE_NOT_LIVE, SUPERSEDED, UNRECOGNIZED ->
+      case CONFLICT, DEFINITION_CHANGED, FILE_NOT_LIVE, SUPERSEDED, UNRECOGNIZED ->
           new CommitConflictException(refusal);
       case LEASE_CLOSED -> new LeaseClosedException(message);
       case SOURCE_MISMATCH -> new SourceIdMismatchException(message, refusal.getVersion());

@@ -49,14 +49,17 @@ final class PendingCommit {
   private final List<DataFile> unevaluatedRemovals = new ArrayList<>();
 
   private volatile Consumer<List<DataFile>> previewListener = files -> {};
+  private boolean hasAddedFiles;
   private boolean hasUnnumberedRemoval;
   private String operation;
+  private @Nullable DefinitionCheck definitionCheck;
   private @Nullable CompletableFuture<Void> release;
 
   /** Set while a request may land. Until it is refused, only that request may be sent. */
   private @Nullable SentRequest sent;
 
-  private record SentRequest(BatchId batch, CompletableFuture<CommitRequest> request) {}
+  private record SentRequest(
+      BatchId batch, DefinitionCheck check, CompletableFuture<CommitRequest> request) {}
 
   /** Takes over one user of {@code lease}. */
   PendingCommit(TableSession session, HeldLease lease, String operation) {
@@ -87,8 +90,17 @@ final class PendingCommit {
     this.operation = operation;
   }
 
+  synchronized void setDefinitionCheck(DefinitionCheck check) {
+    checkModifiable();
+    definitionCheck = check;
+  }
+
   synchronized String getOperation() {
     return operation;
+  }
+
+  synchronized DefinitionCheck getDefinitionCheck(Supplier<DefinitionCheck> defaultCheck) {
+    return definitionCheck != null ? definitionCheck : defaultCheck.get();
   }
 
   void setPreviewListener(Consumer<List<DataFile>> listener) {
@@ -98,6 +110,7 @@ final class PendingCommit {
   synchronized void addFiles(Collection<DataFile> files) {
     checkModifiable();
     added.addFiles(describeAsNew(files));
+    hasAddedFiles |= !files.isEmpty();
     files.stream()
         .filter(file -> !file.listObjectPaths().stream().allMatch(allocator::hasAllocated))
         .forEach(foreignAdditions::add);
@@ -170,6 +183,10 @@ final class PendingCommit {
             .collect(ImmutableSet.toImmutableSet());
   }
 
+  synchronized boolean hasAddedFiles() {
+    return hasAddedFiles;
+  }
+
   synchronized boolean removesFile(DataFile file) {
     return file.equals(removed.findFile(file));
   }
@@ -210,13 +227,16 @@ final class PendingCommit {
 
   /**
    * Commits the files in the request that {@code template} starts. The template runs under this
-   * object's lock, so whatever else that lock guards is frozen together with the files.
+   * object's lock, so whatever else that lock guards is frozen together with the files. So does
+   * {@code defaultCheck}, which applies unless a check has been set.
    */
   CompletableFuture<Committed> sendRequest(
-      BatchId batch, Supplier<CommitRequest.Builder> template) {
+      BatchId batch,
+      Supplier<CommitRequest.Builder> template,
+      Supplier<DefinitionCheck> defaultCheck) {
     return Futures.callOperation(
         () -> {
-          SentRequest attempt = prepareRequest(batch, template);
+          SentRequest attempt = prepareRequest(batch, template, defaultCheck);
           return attempt
               .request()
               .exceptionally(
@@ -228,7 +248,7 @@ final class PendingCommit {
                   request -> {
                     long sentNanos = session.getScheduler().getNanoTime();
                     return session
-                        .sendCommit(request, previewListener)
+                        .sendCommit(request, attempt.check(), previewListener)
                         .whenComplete(
                             (committed, failure) -> {
                               if (failure == null) {
@@ -251,7 +271,9 @@ final class PendingCommit {
   }
 
   private synchronized SentRequest prepareRequest(
-      BatchId batch, Supplier<CommitRequest.Builder> template) {
+      BatchId batch,
+      Supplier<CommitRequest.Builder> template,
+      Supplier<DefinitionCheck> defaultCheck) {
     if (sent != null) {
       checkState(
           sent.batch().equals(batch),
@@ -275,7 +297,7 @@ final class PendingCommit {
             .thenCombine(
                 addFileSets(request, COMMIT_INLINE_FACTOR * maxUnstagedByteCount),
                 (present, listed) -> session.labelRequest(request, batch, label));
-    sent = new SentRequest(batch, staged);
+    sent = new SentRequest(batch, getDefinitionCheck(defaultCheck), staged);
     return sent;
   }
 

@@ -270,6 +270,11 @@ public final class Table {
     return Blocking.awaitCommit(table.commitFiles(files, batch));
   }
 
+  /** Like the other form, but commits only under a definition that {@code check} accepts. */
+  public Committed commitFiles(Collection<DataFile> files, BatchId batch, DefinitionCheck check) {
+    return Blocking.awaitCommit(table.commitFiles(files, batch, check));
+  }
+
   /**
    * Adds existing files in place. Cleanup never deletes them.
    *
@@ -279,6 +284,17 @@ public final class Table {
    */
   public Committed importFiles(String location, Collection<DataFile> files, BatchId batch) {
     return Blocking.awaitCommit(table.importFiles(location, files, batch));
+  }
+
+  /** Imports only under a definition that {@code check} accepts. */
+  public Committed importFiles(
+      String location, Collection<DataFile> files, BatchId batch, DefinitionCheck check) {
+    return Blocking.awaitCommit(table.importFiles(location, files, batch, check));
+  }
+
+  /** Imports without a batch id, and only under a definition that {@code check} accepts. */
+  public Committed importFiles(String location, Collection<DataFile> files, DefinitionCheck check) {
+    return importFiles(location, files, table.generateBatchId(), check);
   }
 
   /** Imports without a batch id. */

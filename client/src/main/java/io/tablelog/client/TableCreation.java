@@ -98,13 +98,18 @@ public final class TableCreation implements TableWrite {
   }
 
   @Override
+  public void setDefinitionCheck(DefinitionCheck check) {
+    commit.setDefinitionCheck(check);
+  }
+
+  @Override
   public void setOperation(String operation) {
     commit.setOperation(operation);
   }
 
   @Override
   public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
-    return commit.sendRequest(batch, request::clone);
+    return commit.sendRequest(batch, request::clone, () -> DefinitionCheck.NONE);
   }
 
   @Override

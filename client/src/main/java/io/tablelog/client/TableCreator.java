@@ -41,9 +41,15 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
               CommitRequest.Builder request = CommitRequest.newBuilder();
               request.getRecordBuilder().getEntryBuilder().setCreate(definition.toProto());
               BatchId batch = BatchId.generateBatchId(scheduler.createUniqueId(), 0);
-              return session.sendCommit(session.labelRequest(request, batch, "create"));
-            })
-        .thenApply(committed -> createSession(committed.version(), definition));
+              return session
+                  .sendCommit(session.labelRequest(request, batch, "create"))
+                  .thenApply(
+                      committed -> {
+                        TableSession created = createSession(committed.version(), definition);
+                        created.recordResponder(head);
+                        return created;
+                      });
+            });
   }
 
   CompletableFuture<TableCreation> beginCreation(Mode mode, TableDefinition definition) {

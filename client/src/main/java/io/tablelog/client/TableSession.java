@@ -19,6 +19,7 @@ import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.lease.RefusalException;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.FieldList;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
@@ -49,7 +50,7 @@ final class TableSession {
   /** As a staleness bound, accepts any version from the request's minimum on. */
   private static final long UNBOUNDED_STALENESS_MS = Duration.ofDays(365).toMillis();
 
-  private record KnownDefinition(long version, TableDefinition definition) {}
+  record KnownDefinition(long version, TableDefinition definition) {}
 
   private record DescribedPage(PlanPage page, TableDefinition definition) {}
 
@@ -61,6 +62,7 @@ final class TableSession {
   private final AtomicLong highestVersion;
 
   private final AtomicReference<KnownDefinition> known;
+  private volatile boolean enforcesDefinitionVersion = true;
 
   TableSession(
       LeaseTarget target,
@@ -205,13 +207,27 @@ final class TableSession {
 
   /** Fails with the public exceptions of a commit. */
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
-    return sendCommit(request, files -> {});
+    return sendCommit(request, DefinitionCheck.NONE, files -> {});
   }
 
-  /** Like the other form, for a request that may accept a preview. */
+  /** Like the other form, for a request that depends on the definition or may accept a preview. */
   CompletableFuture<Committed> sendCommit(
+      CommitRequest request, DefinitionCheck check, Consumer<List<DataFile>> previewListener) {
+    DefinitionCondition condition =
+        new DefinitionCondition(this, check, sent -> submitCommit(sent, previewListener));
+    return Futures.callOperation(() -> condition.sendRequest(request))
+        .thenApply(RefusalException::requireAccepted)
+        .thenCompose(accepted -> headReads.acknowledgeCommit(() -> recordCommit(request, accepted)))
+        .exceptionally(
+            failure -> {
+              throw Failures.translateCommitFailure(failure);
+            });
+  }
+
+  private CompletableFuture<CommitResponse> submitCommit(
       CommitRequest request, Consumer<List<DataFile>> previewListener) {
-    return Futures.callOperation(() -> service.submitCommit(request))
+    return service
+        .submitCommit(request)
         .thenCompose(
             response -> {
               if (!response.hasPreview()) {
@@ -221,28 +237,30 @@ final class TableSession {
               CommitRequest.Builder repeated = request.toBuilder();
               repeated.getHoldBuilder().clearAcceptsPreview();
               return service.submitCommit(repeated.build());
-            })
-        .thenApply(RefusalException::requireAccepted)
-        .thenCompose(
-            accepted ->
-                headReads.acknowledgeCommit(
-                    () -> recordCommit(request.getRecord().getEntry(), accepted)))
-        .exceptionally(
-            failure -> {
-              throw Failures.translateCommitFailure(failure);
             });
   }
 
-  private CompletableFuture<Committed> recordCommit(Entry entry, Accepted accepted) {
-    recordVersion(accepted.getVersion());
-    return accepted.getDuplicate()
-        ? BatchHistory.confirmDuplicate(
-            service,
-            getName(),
-            BatchId.fromEntry(entry),
-            entry.getOperation(),
-            accepted.getVersion())
-        : completedFuture(new Committed(accepted.getVersion(), false));
+  private CompletableFuture<Committed> recordCommit(CommitRequest request, Accepted accepted) {
+    long version = accepted.getVersion();
+    recordVersion(version);
+    if (!accepted.getDuplicate()) {
+      if (request.hasAlteration()) {
+        // The alter entry directly precedes the data entry.
+        recordDefinition(
+            version - 1, TableDefinition.fromProto(request.getAlteration().getDefinition()));
+      }
+      return completedFuture(new Committed(version, false));
+    }
+    Entry entry = request.getRecord().getEntry();
+    CompletableFuture<Committed> duplicate =
+        BatchHistory.confirmDuplicate(
+            service, getName(), BatchId.fromEntry(entry), entry.getOperation(), version);
+    // The original may have set another definition. If the read fails, the next commit gets it.
+    return request.hasAlteration()
+        ? readSnapshot(selectAtLeast(version))
+            .handle((head, failure) -> version)
+            .thenCompose(unused -> duplicate)
+        : duplicate;
   }
 
   /** Makes later head reads return at least the committed {@code version}. */
@@ -256,7 +274,16 @@ final class TableSession {
             current.version() < version ? new KnownDefinition(version, definition) : current);
   }
 
-  private KnownDefinition getKnownDefinition() {
+  void recordResponder(ReadResponse response) {
+    enforcesDefinitionVersion = response.getEnforcesDefinitionVersion();
+  }
+
+  /** Returns whether the responder of the last read enforces a required definition version. */
+  boolean enforcesDefinitionVersion() {
+    return enforcesDefinitionVersion;
+  }
+
+  KnownDefinition getKnownDefinition() {
     return requireNonNull(known.get());
   }
 
@@ -353,6 +380,7 @@ final class TableSession {
         .thenCompose(
             page -> {
               ReadResponse response = page.response();
+              recordResponder(response);
               long version = response.getVersion();
               if (selectsHead) {
                 checkState(

@@ -31,6 +31,14 @@ public sealed interface TableWrite extends AutoCloseable
   void setOperation(String operation);
 
   /**
+   * Replaces the check of the definition that the table has just before the commit. By default, an
+   * append, and a transaction that adds files and is no compaction, {@linkplain
+   * DefinitionCheck#rejectReplacedFields reject replaced fields}. A replacement has no default
+   * check, and the creation of a table that does not exist runs none.
+   */
+  void setDefinitionCheck(DefinitionCheck check);
+
+  /**
    * Commits exactly once: if {@code batch} is committed already, nothing changes and the result has
    * the original version. Retries until the catalog's request timeout.
    *

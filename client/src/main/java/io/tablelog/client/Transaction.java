@@ -101,7 +101,7 @@ public final class Transaction implements TableWrite {
   }
 
   /**
-   * Checks the reads and removals so far against the head. Writes nothing.
+   * Checks the definition, reads and removals so far against the head. Writes nothing.
    *
    * @throws CommitConflictException if a commit would be refused
    */
@@ -206,6 +206,11 @@ public final class Transaction implements TableWrite {
   @Override
   public void addFiles(Collection<DataFile> files) {
     transaction.addFiles(files);
+  }
+
+  @Override
+  public void setDefinitionCheck(DefinitionCheck check) {
+    transaction.setDefinitionCheck(check);
   }
 
   @Override

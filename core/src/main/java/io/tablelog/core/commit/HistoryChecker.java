@@ -113,7 +113,7 @@ public final class HistoryChecker {
   private CompletableFuture<Optional<Refusal>> checkEarly(
       CommitRequest request, LoadedCommit commit, TableState state) {
     FormatRules.checkClient(request, state.getHeader().getFormat());
-    Refusal refusal = RecordRules.checkRunningTransaction(request.getRecord().getEntry(), state);
+    Refusal refusal = RecordRules.checkRunningTransaction(request, state);
     return refusal != null || !isNeeded(commit)
         ? completedFuture(Optional.ofNullable(refusal))
         : checkHistory(request, commit, null)

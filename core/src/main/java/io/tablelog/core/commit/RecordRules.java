@@ -38,16 +38,49 @@ final class RecordRules {
 
   static @Nullable Refusal checkRequest(
       CommitRequest request, LoadedCommit commit, StateTransition state, long headSequence) {
-    if (request.hasCreation()) {
-      return checkCreation(request.getCreation(), commit, state);
-    }
-    Refusal refusal = checkRecord(commit, state, headSequence);
+    Refusal refusal =
+        request.hasCreation()
+            ? checkCreation(request.getCreation(), commit, state)
+            : checkRecord(commit, state, headSequence);
     if (refusal == null) {
       refusal = ErasureRules.checkReadVersion(request, commit, state.getHeader());
     }
-    return refusal == null && request.hasAlteration()
-        ? checkAlter(request.getAlteration(), state.getHeader())
-        : refusal;
+    return refusal != null ? refusal : checkDefinition(request, state.getHeader());
+  }
+
+  /** A definition version never returns, so these refusals hold for every copy of the request. */
+  private static @Nullable Refusal checkDefinition(
+      CommitRequest request, TableHeaderOrBuilder header) {
+    Refusal refusal = request.hasAlteration() ? checkAlter(request.getAlteration(), header) : null;
+    if (refusal != null || !request.hasRequiredDefinitionVersion()) {
+      return refusal;
+    }
+    if (!request.getRecord().hasEntry()) {
+      return checkDefinitionVersion(
+          request.getRequiredDefinitionVersion(), Reason.SUPERSEDED, header);
+    }
+    refusal =
+        checkDefinitionVersion(
+            request.getRequiredDefinitionVersion(), Reason.DEFINITION_CHANGED, header);
+    return refusal == null
+        ? null
+        : refusal.toBuilder().setDefinition(header.getDefinition()).build();
+  }
+
+  private static @Nullable Refusal checkDefinitionVersion(
+      long version, Reason reason, TableHeaderOrBuilder header) {
+    requireCondition(
+        version <= header.getDefinitionVersion(), "No definition has version=%d", version);
+    return version == header.getDefinitionVersion()
+        ? null
+        : Refusals.createRefusal(
+                reason,
+                "Version %d replaced the definition of version %d",
+                header.getDefinitionVersion(),
+                version)
+            .toBuilder()
+            .setVersion(header.getDefinitionVersion())
+            .build();
   }
 
   private static @Nullable Refusal checkRecord(
@@ -90,14 +123,17 @@ final class RecordRules {
     };
   }
 
-  /** Checks the table and the lease of a transaction that has not committed yet. */
-  static @Nullable Refusal checkRunningTransaction(Entry entry, TableState state) {
+  /** Checks the table, lease and definition of a transaction that has not committed yet. */
+  static @Nullable Refusal checkRunningTransaction(CommitRequest request, TableState state) {
+    Entry entry = request.getRecord().getEntry();
     Refusal dropped = checkIncarnation(entry.getBatch().getIncarnation(), state.getHeader());
     long leaseId = entry.getData().getTransactionLeaseId();
-    if (dropped != null || leaseId == 0 || state.getLeases().containsKey(leaseId)) {
+    if (dropped != null) {
       return dropped;
     }
-    return refuseClosedLease(leaseId, state.getHeader());
+    return leaseId == 0 || state.getLeases().containsKey(leaseId)
+        ? checkDefinition(request, state.getHeader())
+        : refuseClosedLease(leaseId, state.getHeader());
   }
 
   static @Nullable Refusal checkIncarnation(long incarnation, TableHeaderOrBuilder header) {
@@ -153,18 +189,10 @@ final class RecordRules {
   }
 
   private static @Nullable Refusal checkAlter(AlterTable alter, TableHeaderOrBuilder header) {
-    long baseVersion = alter.getBaseDefinitionVersion();
-    requireCondition(
-        baseVersion <= header.getDefinitionVersion(), "No definition has version=%d", baseVersion);
-    if (baseVersion != header.getDefinitionVersion()) {
-      return Refusals.createRefusal(
-              Reason.CONFLICT,
-              "Version %d replaced the definition of version %d",
-              header.getDefinitionVersion(),
-              baseVersion)
-          .toBuilder()
-          .setVersion(header.getDefinitionVersion())
-          .build();
+    Refusal refusal =
+        checkDefinitionVersion(alter.getBaseDefinitionVersion(), Reason.CONFLICT, header);
+    if (refusal != null) {
+      return refusal;
     }
     TableDefinition.fromProto(alter.getDefinition())
         .checkEvolutionFrom(TableDefinition.fromProto(header.getDefinition()));

@@ -192,6 +192,7 @@ final class SnapshotReader {
     response
         .setFormat(format.toBuilder().setVersion(TableFormats.getVersion(format)))
         .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
+        .setEnforcesDefinitionVersion(true)
         .setLogSequence(state.getSequence())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
     if (request.getIncludesLeases()) {

@@ -1,0 +1,181 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.DEFINITION;
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendBatch;
+import static io.tablelog.client.TestFiles.appendFiles;
+import static io.tablelog.client.TestFiles.hasTag;
+import static io.tablelog.client.TestFiles.listFiles;
+import static io.tablelog.core.schema.PrimitiveType.BIGINT;
+import static io.tablelog.core.schema.SchemaChange.addColumn;
+import static io.tablelog.core.schema.SchemaChange.dropColumn;
+import static io.tablelog.core.schema.SchemaChange.renameColumn;
+import static io.tablelog.core.schema.SchemaChange.setProperty;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DefinitionCheckTest extends InterceptedFixture {
+  private static final BatchId BATCH = BatchId.of("writer", 1);
+  private static final SchemaChange[] REPLACEMENT = {dropColumn("id"), addColumn("id", BIGINT)};
+
+  private final Table other = catalog.loadTable("tags");
+
+  @Test
+  void refusesAnAppendWhoseColumnIsReplacedWhileItsRequestIsInFlight() {
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    try (Append append = handle.beginAppend().join()) {
+      addFiles(append, "a", 1);
+      commitHandler =
+          request ->
+              other
+                  .getAsync()
+                  .alterTable(List.of(REPLACEMENT))
+                  .thenCompose(unused -> pool.submitCommit(request));
+
+      assertThatThrownBy(() -> append.commitBatch(BATCH))
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("Field 'id' was replaced");
+    }
+    assertThat(listFiles(table)).isEmpty();
+    assertThat(handle.getDefinition()).isEqualTo(other.getDefinition());
+  }
+
+  @Test
+  void commitsAnAppendAfterChangesThatReuseNoName() {
+    for (SchemaChange change :
+        List.of(
+            addColumn("x", BIGINT),
+            setProperty("a", "b"),
+            renameColumn("id", "y"),
+            dropColumn("x"))) {
+      long version = other.alterTable(change).version();
+
+      assertThat(appendBatch(table, BatchId.of("writer", version)))
+          .isEqualTo(new Committed(version + 1, false));
+      assertThat(table.getDefinition()).isEqualTo(other.getDefinition());
+    }
+  }
+
+  @Test
+  void answersARerunAsADuplicateWhateverTheDefinition() {
+    DefinitionCheck check = DefinitionCheck.rejectReplacedFields(DEFINITION.getSchema());
+    try (DurableLease lease = table.openLease(Duration.ofHours(1))) {
+      List<DataFile> files = TestFiles.createFiles(lease.createFileAllocator(), "a", 1);
+      TestFiles.storeFiles(table, files);
+      table.commitFiles(files, BATCH, check);
+      table.alterTable(REPLACEMENT);
+
+      assertThat(table.commitFiles(files, BATCH, check)).isEqualTo(new Committed(2, true));
+      assertThat(other.commitFiles(files, BATCH, check)).isEqualTo(new Committed(2, true));
+      assertThatThrownBy(() -> table.commitFiles(List.of(), BatchId.of("writer", 2), check))
+          .isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void refusesATransactionWithFilesButNoCompactionAfterAReplacement() {
+    appendFiles(table, "a", 1);
+    try (Transaction write = table.beginTransaction();
+        Transaction compaction = table.beginTransaction()) {
+      addFiles(write, "b", 1);
+      compaction.removeFiles(compaction.scanFilesForCompaction(hasTag("a")));
+      addFiles(compaction, "a", 1);
+      other.alterTable(REPLACEMENT);
+
+      assertThatThrownBy(write::checkConflicts).isInstanceOf(CommitConflictException.class);
+      assertThatThrownBy(write::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      assertThat(compaction.commitWithoutBatchId().version()).isEqualTo(4);
+      write.advanceReadVersion();
+      assertThat(write.commitWithoutBatchId().version()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void checksTheDefinitionOfAReplacedTable() {
+    try (TableCreation strict = catalog.beginReplace("tags", DEFINITION);
+        TableCreation tolerant = catalog.beginReplace("tags", TableDefinition.parseText("x int"))) {
+      strict.setDefinitionCheck(DefinitionCheck.requireDefinition(DEFINITION));
+      tolerant.setDefinitionCheck(DefinitionCheck.requireSchema(DEFINITION.getSchema()));
+      other.alterTable(setProperty("retention", "20d"));
+
+      assertThatThrownBy(strict::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      assertThat(tolerant.commitWithoutBatchId().version()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void checksTheHeadItselfIfTheServerIgnoresTheCondition() {
+    readHandler =
+        request ->
+            pool.readSnapshot(request)
+                .thenApply(head -> head.toBuilder().clearEnforcesDefinitionVersion().build());
+    commitHandler =
+        request -> pool.submitCommit(request.toBuilder().clearRequiredDefinitionVersion().build());
+    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
+      addFiles(append, "a", 1);
+      other.alterTable(REPLACEMENT);
+
+      assertThatThrownBy(append::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void findsAReplacedMemberOfARenamedColumnAndExchangedNames() {
+    TableDefinition written =
+        TableDefinition.parseText("a int, b int, s list<struct<x int, y int>>");
+    DefinitionCheck check = DefinitionCheck.rejectReplacedFields(written.getSchema());
+
+    assertThat(
+            check.findConflict(
+                written.applyChanges(
+                    renameColumn("s", "t"),
+                    dropColumn("t.element.x"),
+                    addColumn("t.element.X", BIGINT))))
+        .get()
+        .asString()
+        .contains("'s.element.x'");
+    assertThat(
+            check.findConflict(
+                written.applyChanges(
+                    renameColumn("a", "c"), renameColumn("b", "a"), renameColumn("c", "b"))))
+        .get()
+        .asString()
+        .contains("'a'");
+    assertThat(check.findConflict(written.applyChanges(addColumn("s.element.a", BIGINT))))
+        .isEmpty();
+  }
+
+  @Test
+  void givesAppendsTheDefinitionThatATransactionOfTheHandleHasSet() {
+    try (Transaction original = table.beginTransaction();
+        Transaction rerun = other.beginTransaction()) {
+      for (Transaction transaction : List.of(original, rerun)) {
+        transaction.setSchemaChanges(REPLACEMENT);
+        transaction.commitBatch(BATCH);
+      }
+    }
+    for (Table handle : List.of(table, other)) {
+      try (Append append = handle.beginAppend()) {
+        assertThat(append.getDefinition()).isEqualTo(DEFINITION.applyChanges(REPLACEMENT));
+      }
+    }
+  }
+
+  @Test
+  void reportsTheConflictOfASchemaChangeEarly() {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.setSchemaChanges(addColumn("x", BIGINT));
+      transaction.checkConflicts();
+      other.alterTable(addColumn("y", BIGINT));
+
+      assertThatThrownBy(transaction::checkConflicts).isInstanceOf(CommitConflictException.class);
+    }
+  }
+}
