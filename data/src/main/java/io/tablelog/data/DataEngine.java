@@ -73,7 +73,7 @@ public final class DataEngine implements AutoCloseable {
 
   /** Adds rows. A nullable column that the input lacks is null. */
   public Job appendRows(Table table, RowSource source) {
-    return new AppendJob(database, table, source, /* sharesLease= */ true);
+    return source.trackCommits(new AppendJob(database, table, source, /* sharesLease= */ true));
   }
 
   /**
@@ -81,7 +81,7 @@ public final class DataEngine implements AutoCloseable {
    * which its commit closes. That saves such a process one of three log writes.
    */
   public Job appendRowsWithOwnLease(Table table, RowSource source) {
-    return new AppendJob(database, table, source, /* sharesLease= */ false);
+    return source.trackCommits(new AppendJob(database, table, source, /* sharesLease= */ false));
   }
 
   /**
@@ -94,7 +94,8 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job mergeRows(Table table, RowSource source, List<String> keyColumns, RedoPolicy policy) {
-    return new RowChanges(database, table, policy).createMerge(source, keyColumns);
+    return source.trackCommits(
+        new RowChanges(database, table, policy).createMerge(source, keyColumns));
   }
 
   /** Deletes the rows for which the SQL {@code condition} is true. */
@@ -129,7 +130,8 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job overwriteRows(Table table, RowSource source, String condition, RedoPolicy policy) {
-    return new RowChanges(database, table, policy).createOverwrite(source, condition);
+    return source.trackCommits(
+        new RowChanges(database, table, policy).createOverwrite(source, condition));
   }
 
   /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */

@@ -1,13 +1,16 @@
 package io.tablelog.data;
 
+import static io.tablelog.data.engine.Sql.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.Job;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -306,5 +309,48 @@ class ForeignFileTest extends WarehouseTest {
     writeFile("snapshot", "");
     importLake(createInferredTable());
     assertThat(readTable()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"legacy-int96, legacy calendar", "int96-nanos-none, nanoseconds"})
+  void refusesKeyFileWhoseTimestampsWouldChange(String name, String expectedText) throws Exception {
+    String condition =
+        "id IN (SELECT hash(v) FROM %s)".formatted(quoteText(copyFixture(name).toString()));
+    assertThatThrownBy(engine.deleteRows(createTable("id int"), condition)::commitWithoutBatchId)
+        .hasMessageContainingAll(name, expectedText);
+  }
+
+  @Test
+  void refusesDecimalWithMoreThan38Digits() throws Exception {
+    Path path = writeParquet("a.parquet", "SELECT 1234567890123456789::DECIMAL(38, 0) AS v");
+    editFile(
+        path,
+        (metadata, body) ->
+            metadata
+                .getSchema()
+                .get(1)
+                .setPrecision(40)
+                .getLogicalType()
+                .getDECIMAL()
+                .setPrecision(40));
+    Table table = createTable("v bigint");
+    RowSource source = RowSource.ofFiles(List.of(path));
+    for (Job job :
+        List.of(
+            engine.appendRows(table, source),
+            engine.mergeRows(table, source, List.of("v")),
+            engine.deleteRows(table, "v IN (FROM %s)".formatted(quoteText(path.toString()))))) {
+      assertThatThrownBy(job::commitWithoutBatchId)
+          .hasMessageContainingAll("a.parquet", "column 'v'", "38 digits");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 AS a, 2 AS b", "{a: 1, b: 2} AS s"})
+  void refusesNameThatRepeatsInAnotherLetterCase(String columns) throws Exception {
+    Path path = writeParquet("a.parquet", "SELECT " + columns);
+    editFile(path, (metadata, body) -> Iterables.getLast(metadata.getSchema()).setName("A"));
+    Table table = createTable("a int, a_1 int, s struct<a int, a_1 int>");
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("A' occurs twice");
   }
 }

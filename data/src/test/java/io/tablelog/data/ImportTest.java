@@ -15,6 +15,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportTest extends WarehouseTest {
   private String getLocation() {
@@ -272,5 +274,18 @@ class ImportTest extends WarehouseTest {
               () -> engine.importFiles(table, getLocation() + suffix).commitWithoutBatchId())
           .hasMessageContaining("Tablelog table");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"city=K%F6ln/0.parquet", "city=Bonn/%F6.parquet"})
+  void refusesNameThatIsNotUtf8(String escapedKey) throws Exception {
+    Path valid = writeParquet("lake/city=Bonn/0.parquet", "SELECT 1 AS id");
+    // Only a URI can give a path bytes that are not valid in the platform's encoding.
+    Path invalid = Path.of(URI.create(directory.resolve("lake").toUri() + escapedKey));
+    Files.createDirectories(invalid.getParent());
+    Files.copy(valid, invalid);
+    assertThatThrownBy(() -> engine.createTableForImport(catalog, "t", getLocation()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("city=", "encoding");
   }
 }

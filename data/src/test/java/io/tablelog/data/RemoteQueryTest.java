@@ -8,10 +8,12 @@ import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.InstantSource;
 import java.util.List;
@@ -111,5 +113,40 @@ class RemoteQueryTest extends WarehouseTest {
     String query = "SELECT v::VARCHAR FROM (" + sql + ") q(v) ORDER BY 1";
 
     assertThat(queryRows(query)).map(row -> row.get(0)).isEqualTo(queryReference(query));
+  }
+
+  @Test
+  void filtersByEqualityOnFileWithBloomFilters() throws Exception {
+    Table table = createTable("id bigint, tag string");
+    Path path =
+        writeParquet(
+            "a.parquet",
+            "SELECT i AS id, 'tag' || i % 10 AS tag FROM range(1000) r(i)",
+            "FIELD_IDS {id: 1, tag: 2}");
+    ParquetFooter footer = ParquetFooter.readFile(path);
+    assertThat(
+            footer
+                .getMetadata()
+                .getRow_groups()
+                .get(0)
+                .getColumns()
+                .get(1)
+                .getMeta_data()
+                .isSetBloom_filter_offset())
+        .isTrue();
+    try (Transaction transaction = table.beginTransaction()) {
+      DataFile file =
+          footer
+              .describeFile(table.getDefinition())
+              .setPath(transaction.getFileAllocator().allocatePath())
+              .build();
+      table.getObjectStore().uploadFile(file.getPath(), path).join();
+      transaction.addFiles(List.of(file));
+      transaction.commitWithoutBatchId();
+    }
+    assertThat(queryRows("SELECT count(*) FROM t WHERE tag = 'tag3'"))
+        .containsExactly(List.of(100L));
+    engine.updateRows(table, Map.of("id", "-1"), "tag IN ('tag3', 'tag4')").commitWithoutBatchId();
+    assertThat(queryRows("SELECT count(*) FROM t WHERE id = -1")).containsExactly(List.of(200L));
   }
 }

@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.jobs.Job;
+import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.parquet.store.ByteRange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,5 +131,94 @@ class UserSqlTest extends WarehouseTest {
                 "FROM (SELECT TRY_CAST(id AS DATE) AS d FROM t) WHERE d IS DISTINCT FROM NULL"))
         .isEmpty();
     assertThat(queryRows("FROM t WHERE TRY_CAST(id AS INT) IS DISTINCT FROM 1")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "user",
+        "\"USER\"",
+        "current_user",
+        "session_user",
+        "current_role",
+        "current_catalog",
+        "current_schema",
+        "localtime"
+      })
+  void refusesUnknownColumnNamedLikeValueFunction(String name) throws IOException {
+    String file = quoteText(writeFile("keys.csv", "k\n1\n").toString());
+    for (Job job :
+        List.of(
+            engine.deleteRows(table, name + " IS NOT NULL"),
+            engine.deleteRows(table, "id NOT IN (SELECT hash(%s) FROM %s)".formatted(name, file)),
+            engine.updateRows(table, Map.of("id", "length(" + name + "::VARCHAR)"), "true"))) {
+      assertThatThrownBy(job::commitWithoutBatchId)
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("does not exist");
+    }
+    assertThatThrownBy(() -> queryRows("SELECT " + name + " FROM t"))
+        .hasMessageContaining("does not exist");
+    assertThat(readTable()).containsExactly("1", "2");
+  }
+
+  @Test
+  void acceptsColumnNamedUserAndClockKeywords() throws IOException {
+    table.alterTable(SchemaChange.renameColumn("id", "user"));
+    String file = quoteText(writeFile("keys.csv", "user\n1\n").toString());
+    engine
+        .deleteRows(
+            table,
+            "user IN (SELECT user FROM %s) AND current_date <= least(current_timestamp, localtimestamp)"
+                .formatted(file))
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("2");
+  }
+
+  @Test
+  void refusesFunctionThatBindsItsArgument() {
+    Path output = directory.resolve("export");
+    String call =
+        "json_serialize_plan($$EXPORT DATABASE %s$$)".formatted(quoteText(output.toString()));
+    assertThatThrownBy(() -> queryRows("SELECT " + call)).hasMessageContaining("can only read");
+    assertThatThrownBy(engine.deleteRows(table, call + " IS NULL")::commitWithoutBatchId)
+        .hasMessageContaining("can only read");
+    assertThat(output).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id=2/keys.parquet", "keys[1].parquet", "a\\b.parquet"})
+  void ignoresPathOfParquetKeyFile(String name) throws Exception {
+    writeParquet("keys1.parquet", "SELECT 2 AS id");
+
+    deleteByKeyFile(writeParquet(name, "SELECT 1 AS id"));
+    assertThat(readTable()).containsExactly("2");
+  }
+
+  @Test
+  void refusesPathThatDuckDbWouldResolveToAnotherFile() throws Exception {
+    writeParquet("a/b[1].parquet", "SELECT 2 AS id");
+    Path keys = writeParquet("a\\b[1].parquet", "SELECT 1 AS id");
+    assertThatThrownBy(() -> deleteByKeyFile(keys)).hasMessageContaining("backslash");
+  }
+
+  @Test
+  void verifiesChecksumsOfParquetKeyFile() throws IOException {
+    Path keys =
+        Files.copy(
+            directory.resolve("warehouse/t/" + listFiles(table).get(0).getPath()),
+            directory.resolve("keys.parquet"));
+    ByteRange chunk = ParquetFooter.readFile(keys).listChunkRanges(Set.of(0)).get(0);
+    byte[] content = Files.readAllBytes(keys);
+    content[(int) chunk.end() - 1] ^= 1;
+    Files.write(keys, content);
+    assertThatThrownBy(() -> deleteByKeyFile(keys))
+        .hasMessageContainingAll("keys.parquet", "checksum");
+    assertThat(readTable()).containsExactly("1", "2");
+  }
+
+  private void deleteByKeyFile(Path keys) {
+    engine
+        .deleteRows(table, "id IN (SELECT id FROM %s)".formatted(quoteText(keys.toString())))
+        .commitWithoutBatchId();
   }
 }

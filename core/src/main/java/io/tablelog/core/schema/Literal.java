@@ -88,7 +88,15 @@ public record Literal(Value floor, boolean exact, boolean inRange) {
     if (object instanceof Long || object instanceof Integer) {
       return BigDecimal.valueOf(((Number) object).longValue());
     }
-    return new BigDecimal(castObject(type, object, Number.class).toString());
+    Number number = castObject(type, object, Number.class);
+    // The text of a float has only the digits that identify it. It is the intended value of a
+    // fraction such as 0.1, but may be another number than a large integer.
+    boolean isIntegralFloat =
+        (number instanceof Double || number instanceof Float)
+            && number.doubleValue() == Math.rint(number.doubleValue());
+    return isIntegralFloat
+        ? new BigDecimal(number.doubleValue())
+        : new BigDecimal(number.toString());
   }
 
   private static BigDecimal toEpochDay(Object object) {

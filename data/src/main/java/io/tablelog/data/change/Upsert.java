@@ -14,6 +14,7 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.staging.InputRows;
+import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.read.DataFileReader;
@@ -50,6 +51,10 @@ final class Upsert extends LocalStatement implements Source {
   private final int[] sourceIndexes;
   private final int[] keptIndexes;
   private final QueryFile sourceFile;
+  private final PartialStructs partialStructs;
+
+  /** The input's columns that lack a struct member, which a matched row keeps. */
+  private final List<Field> partialFields;
 
   Upsert(
       Session session,
@@ -76,6 +81,8 @@ final class Upsert extends LocalStatement implements Source {
     keptFields = fields.stream().filter(field -> !presentFields.contains(field)).toList();
     sourceIndexes = sourceFields.stream().mapToInt(fields::indexOf).toArray();
     keptIndexes = keptFields.stream().mapToInt(fields::indexOf).toArray();
+    partialStructs = new PartialStructs(sourceFields, input.listMemberUsages());
+    partialFields = partialStructs.getColumns();
     sourceFile =
         input.consumeQuery(
             query ->
@@ -189,7 +196,9 @@ final class Upsert extends LocalStatement implements Source {
   public TargetCursor openCursor(TargetFile file, RoaringBitmap positions) {
     return new UpsertCursor(
         new BatchCursor(
-            file, Stream.concat(keptFields.stream(), keyFields.stream()).toList(), positions));
+            file,
+            Stream.of(keptFields, keyFields, partialFields).flatMap(List::stream).toList(),
+            positions));
   }
 
   @Override
@@ -211,8 +220,12 @@ final class Upsert extends LocalStatement implements Source {
   }
 
   private final class UpsertCursor implements TargetCursor {
-    /** Has the kept columns, and then the keys. */
+    /** Has the kept columns, the keys, and then the partial structs. */
     private final BatchCursor target;
+
+    /** For each source column, its index among the partial structs, or -1. */
+    private final int[] partialIndexes =
+        sourceFields.stream().mapToInt(partialFields::indexOf).toArray();
 
     private final List<ScalarVector> sourceKey =
         keyFields.stream().map(field -> ScalarVector.createVector(field.type())).toList();
@@ -245,9 +258,26 @@ final class Upsert extends LocalStatement implements Source {
 
     @Override
     public Action evaluateClauses(List<byte[]> matchingSourceRows, RowBatch output) {
-      appendSourceValues(matchingSourceRows.get(0), output);
+      ByteBuffer values = ByteBuffer.wrap(matchingSourceRows.get(0));
+      for (int index = 0; index < sourceIndexes.length; index++) {
+        ColumnVector column = output.getColumn(sourceIndexes[index]);
+        if (partialIndexes[index] < 0) {
+          RowCodec.decodeValue(values, column);
+        } else {
+          column.appendObject(mergeStruct(values, partialIndexes[index]));
+        }
+      }
       target.copyValues(output, keptIndexes);
       return Action.UPDATE;
+    }
+
+    private @Nullable Object mergeStruct(ByteBuffer values, int partialIndex) {
+      Field field = partialFields.get(partialIndex);
+      ColumnVector source = ColumnVector.createVector(field.type());
+      RowCodec.decodeValue(values, source);
+      ColumnVector stored = target.getColumn(keptFields.size() + keyFields.size() + partialIndex);
+      return partialStructs.mergeValues(
+          field, source.getObject(0), stored.getObject(target.getRowIndex()));
     }
   }
 }

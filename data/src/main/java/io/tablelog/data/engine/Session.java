@@ -104,7 +104,8 @@ public final class Session implements AutoCloseable {
   public static RuntimeException translateError(SQLException error) {
     // A message may end with a position in generated SQL, or with a native stack trace.
     String message =
-        String.valueOf(error.getMessage()).replaceFirst("(?s)\\s*\n(LINE \\d+|Stack Trace):.*", "");
+        ValueKeywords.translateMessage(String.valueOf(error.getMessage()))
+            .replaceFirst("(?s)\\s*\n(LINE \\d+|Stack Trace):.*", "");
     Matcher matcher = INPUT_ERROR.matcher(message);
     return matcher.lookingAt()
         ? new IllegalArgumentException(message.substring(matcher.end()).strip(), error)

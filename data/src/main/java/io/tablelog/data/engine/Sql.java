@@ -1,5 +1,7 @@
 package io.tablelog.data.engine;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
@@ -8,6 +10,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -41,11 +44,18 @@ public final class Sql {
 
   /** Returns a list of exactly these files: DuckDB would expand wildcards in their names. */
   public static String formatPaths(Collection<Path> paths) {
-    return "["
-        + joinItems(
-            paths,
-            path -> quoteText(path.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]")))
-        + "]";
+    return "[" + joinItems(paths, Sql::formatPath) + "]";
+  }
+
+  private static String formatPath(Path path) {
+    String text = path.toAbsolutePath().toString();
+    String escaped = text.replaceAll("[*?\\[]", "[$0]");
+    // In a pattern, DuckDB takes a backslash for a directory separator on every platform.
+    checkArgument(
+        escaped.equals(text) || text.replace(File.separatorChar, '/').indexOf('\\') < 0,
+        "The path %s has both a backslash and one of '*', '?' and '['; rename the file",
+        text);
+    return quoteText(escaped);
   }
 
   public static <T> String joinItems(Collection<T> items, Function<T, String> formatter) {
@@ -126,5 +136,19 @@ public final class Sql {
   /** Returns whether DuckDB's {@code typeName} is an integer or a decimal. */
   public static boolean isExactNumber(String typeName) {
     return typeName.matches("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\\([0-9,]+\\)");
+  }
+
+  public static boolean isFloatingPoint(String typeName) {
+    return typeName.equals("FLOAT") || typeName.equals("DOUBLE");
+  }
+
+  /**
+   * Converts a floating-point {@code value} to the widest decimal with {@code scale}, or to NULL if
+   * it is out of range. An integer is exact, and a fraction is rounded from its shortest decimal
+   * form. DuckDB's cast multiplies in floating point, which changes digits.
+   */
+  public static String formatWidestDecimal(String value, int scale) {
+    return "TRY_CAST(CASE WHEN %1$s = trunc(%1$s) THEN CAST(TRY_CAST(%1$s AS HUGEINT) AS VARCHAR) ELSE CAST(%1$s AS VARCHAR) END AS %2$s)"
+        .formatted(value, formatType(new DecimalType(DecimalType.MAX_PRECISION, scale)));
   }
 }

@@ -8,13 +8,14 @@ import java.util.Map;
 /**
  * The type of a value in an input file or in a query result.
  *
- * @param name DuckDB's name of a scalar type, or one of the constants here
+ * @param name DuckDB's name of a scalar or tuple type, or one of the constants here
  * @param children the members of a struct, the element of a list, or a map's key and value
  */
 public record ValueType(String name, Map<String, ValueType> children) {
   public static final String STRUCT = "struct";
   public static final String LIST = "list";
   public static final String MAP = "map";
+  private static final String TUPLE_PREFIX = "TUPLE(";
 
   /**
    * A Parquet INT96 timestamp, read in two parts so that neither its range nor its nanoseconds are
@@ -29,7 +30,8 @@ public record ValueType(String name, Map<String, ValueType> children) {
           LIST,
           Map.of("element", parseName(session, typeName.substring(0, typeName.lastIndexOf('[')))));
     }
-    boolean struct = typeName.startsWith("STRUCT(");
+    boolean tuple = typeName.startsWith(TUPLE_PREFIX);
+    boolean struct = tuple || typeName.startsWith("STRUCT(");
     if (typeName.equals(INT96) || (!struct && !typeName.startsWith("MAP("))) {
       return new ValueType(typeName, Map.of());
     }
@@ -39,7 +41,12 @@ public record ValueType(String name, Map<String, ValueType> children) {
             "SELECT unnest(%s) FROM (SELECT CAST(NULL AS %s) AS v)"
                 .formatted(struct ? "v" : "map_entries(v)[1]", typeName))
         .forEach((name, childType) -> children.put(name, parseName(session, childType)));
-    return new ValueType(struct ? STRUCT : MAP, children);
+    return new ValueType(tuple ? typeName : struct ? STRUCT : MAP, children);
+  }
+
+  /** Returns whether this is a struct whose members have positions and no names. */
+  public boolean isTuple() {
+    return name.startsWith(TUPLE_PREFIX);
   }
 
   public ValueType getChild(String childName) {

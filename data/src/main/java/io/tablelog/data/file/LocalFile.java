@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -51,7 +52,7 @@ record LocalFile(Path path, Layout layout, List<Range<Long>> positionRanges) {
     long position = 0;
     for (RowGroup group : footer.getMetadata().getRow_groups()) {
       if (filter.mayMatch(group)) {
-        groups.add(group);
+        groups.add(removeIndexOffsets(group));
         positionRanges.add(Range.closedOpen(position, position + group.getNum_rows()));
       }
       position += group.getNum_rows();
@@ -71,6 +72,22 @@ record LocalFile(Path path, Layout layout, List<Range<Long>> positionRanges) {
       Channels.newOutputStream(channel).write(ParquetFooter.encodeFooter(selected.getMetadata()));
     }
     return describeFile(source.file(), target, selected, scope, positionRanges);
+  }
+
+  /**
+   * Returns a copy without references to Bloom filters and page indexes, which are not downloaded.
+   */
+  private static RowGroup removeIndexOffsets(RowGroup group) {
+    RowGroup copy = group.deepCopy();
+    for (ColumnChunk chunk : copy.getColumns()) {
+      chunk.unsetColumn_index_offset();
+      chunk.unsetColumn_index_length();
+      chunk.unsetOffset_index_offset();
+      chunk.unsetOffset_index_length();
+      chunk.getMeta_data().unsetBloom_filter_offset();
+      chunk.getMeta_data().unsetBloom_filter_length();
+    }
+    return copy;
   }
 
   /** Passes the local row number of each of {@code positions} that this file has. */

@@ -70,7 +70,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
               return row;
             })
         .transferRows(threadCount, sink);
-    return present;
+    return present.withMembers(converter.getMemberUsage());
   }
 
   private static int[] matchColumns(CsvHeader header, FieldIndex columns) {

@@ -44,10 +44,16 @@ public sealed interface Input {
    *
    * @param present the columns that it names; empty only for a JSON Lines file without a key
    * @param ambiguous those that only some JSON lines have, unless an omitted one is declared null
+   * @param members the struct members that it names and omits; none if omitted ones are declared
+   *     null
    */
-  record Columns(Set<Field> present, Set<Field> ambiguous) {
+  record Columns(Set<Field> present, Set<Field> ambiguous, MemberUsage members) {
     public Columns(Collection<Field> present) {
-      this(Set.copyOf(present), Set.of());
+      this(Set.copyOf(present), Set.of(), new MemberUsage());
+    }
+
+    public Columns withMembers(MemberUsage value) {
+      return new Columns(present, ambiguous, value);
     }
   }
 }

@@ -48,7 +48,7 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
         }
         sink.accept(values);
       }
-      return present;
+      return present.withMembers(converter.getMemberUsage());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(getName() + ": " + e.getMessage(), e);
     }

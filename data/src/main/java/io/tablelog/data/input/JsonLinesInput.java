@@ -68,7 +68,8 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
             index ->
                 valueCounts[index] > 0
                     && valueCounts[index] < rowCount
-                    && !options.omittedAsNull()));
+                    && !options.omittedAsNull()),
+        options.omittedAsNull() ? new MemberUsage() : converter.getMemberUsage());
   }
 
   private ParsedRow parseRow(Line line, FieldIndex columns, RowConverter converter) {

@@ -29,6 +29,7 @@ final class RowConverter {
   private final ScalarConverter columnScalars;
   private final ScalarConverter nestedScalars;
   private final Map<Integer, FieldIndex> membersByStructId = new HashMap<>();
+  private final MemberUsage memberUsage = new MemberUsage();
 
   /** Converts a value to a scalar type, or throws {@link IllegalArgumentException}. */
   @FunctionalInterface
@@ -56,6 +57,11 @@ final class RowConverter {
    */
   void convertRow(@Nullable Object[] row) {
     convertValues(columns, row, columnScalars);
+  }
+
+  /** Returns the struct members of the rows that have been converted. */
+  MemberUsage getMemberUsage() {
+    return memberUsage;
   }
 
   private void convertValues(
@@ -97,8 +103,9 @@ final class RowConverter {
     }
     if (type instanceof StructType struct && value instanceof Map<?, ?> members) {
       FieldIndex index = requireNonNull(membersByStructId.get(field.id()));
-      @Nullable Object[] values =
-          index.arrangeValues(index.getIndexes(members.keySet()), members.values());
+      int[] indexes = index.getIndexes(members.keySet());
+      memberUsage.recordStruct(struct, indexes);
+      @Nullable Object[] values = index.arrangeValues(indexes, members.values());
       convertValues(struct.fields(), values, nestedScalars);
       return Arrays.asList(values);
     }

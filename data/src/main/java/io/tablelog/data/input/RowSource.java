@@ -2,17 +2,17 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterators;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.jobs.Job;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a job adds to a table. They are read when the job runs, and again if it restarts.
@@ -29,6 +29,7 @@ public final class RowSource {
 
   private final Opener opener;
   private final boolean isSmallCollection;
+  private final @Nullable RepeatableRows javaRows;
 
   /** After a restart under another schema, the positions of a row could denote other columns. */
   private final AtomicReference<Schema> firstSchema = new AtomicReference<>();
@@ -38,7 +39,8 @@ public final class RowSource {
     List<Input> openInputs(Schema schema, Schema firstSchema);
   }
 
-  private RowSource(Opener opener, boolean isSmallCollection) {
+  private RowSource(Opener opener, boolean isSmallCollection, @Nullable RepeatableRows javaRows) {
+    this.javaRows = javaRows;
     this.opener = opener;
     this.isSmallCollection = isSmallCollection;
   }
@@ -59,14 +61,16 @@ public final class RowSource {
           options.checkAppliesTo(inputs);
           return inputs;
         },
-        /* isSmallCollection= */ false);
+        /* isSmallCollection= */ false,
+        /* javaRows= */ null);
   }
 
   /**
    * Reads Java rows with one value for each of {@code columnNames}. A scalar is null or an object
    * that {@link io.tablelog.core.schema.Value#of} accepts, a list is a {@code Collection}, a map is
-   * a {@code Map}, and a struct is a {@code Map} by member name. A job that restarts fails if
-   * {@code rows} can be iterated only once.
+   * a {@code Map}, and a struct is a {@code Map} by member name. Unless {@code rows} is a {@code
+   * Collection}, a job that restarts or is retried fails if {@code rows} does not start with the
+   * rows that it returned before.
    */
   public static RowSource ofRows(List<String> columnNames, Iterable<? extends List<?>> rows) {
     List<String> names = List.copyOf(columnNames);
@@ -93,7 +97,13 @@ public final class RowSource {
             List.of(
                 new JavaInput(
                     "Input", schema, getColumnNames.apply(schema, firstSchema), repeatable)),
-        rows instanceof Collection<?> collection && collection.size() <= MAX_SMALL_ROW_COUNT);
+        rows instanceof Collection<?> collection && collection.size() <= MAX_SMALL_ROW_COUNT,
+        repeatable);
+  }
+
+  /** For the engine: returns {@code job} in a form whose commits this source learns of. */
+  public Job trackCommits(Job job) {
+    return javaRows == null ? job : javaRows.trackCommits(job);
   }
 
   /** Returns the inputs in order, for the engine that runs a job on a table with {@code schema}. */
@@ -123,7 +133,7 @@ public final class RowSource {
   /** Opens Parquet files, or a CSV file as one string column for each name in its header. */
   public static Input openWithoutSchema(Path path) {
     return switch (chooseFormat(path, InputOptions.DEFAULT)) {
-      case PARQUET -> new Input.Parquet(path);
+      case PARQUET -> new Input.Parquet(requireFile(path));
       case CSV -> CsvInput.openAsStrings(requireFile(path));
       case JSON_LINES ->
           throw new IllegalArgumentException(
@@ -156,26 +166,5 @@ public final class RowSource {
           throw new IllegalArgumentException(
               path + " does not end with .parquet, .csv, .tsv or .jsonl; specify its format");
     };
-  }
-
-  /** Detects an exhausted iterable, with which a restarted job would commit an empty batch. */
-  private static final class RepeatableRows implements Iterable<List<?>> {
-    private final Iterable<? extends List<?>> rows;
-    private volatile boolean hadRows;
-
-    RepeatableRows(Iterable<? extends List<?>> rows) {
-      this.rows = rows;
-    }
-
-    @Override
-    public Iterator<List<?>> iterator() {
-      Iterator<? extends List<?>> iterator = rows.iterator();
-      boolean hasRows = iterator.hasNext();
-      checkArgument(
-          hasRows || !hadRows,
-          "the rows must be read again, but their Iterable is exhausted; pass one that can be iterated more than once");
-      hadRows = hasRows;
-      return Iterators.unmodifiableIterator(iterator);
-    }
   }
 }

@@ -3,7 +3,6 @@ package io.tablelog.data.input;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.github.luben.zstd.ZstdIOException;
-import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.base.Ascii;
 import com.google.common.io.MoreFiles;
 import java.io.BufferedInputStream;
@@ -88,7 +87,9 @@ final class TextFiles {
     if (input.available() == 0) {
       throw new EOFException("The file is empty");
     }
-    return extension.equals("gz") ? new StrictGzipInputStream(input) : new ZstdInputStream(input);
+    return extension.equals("gz")
+        ? new StrictGzipInputStream(input)
+        : new StrictZstdInputStream(input);
   }
 
   /** Keeps {@link BufferedReader#readLine} from holding a whole file that has no line breaks. */

@@ -7,6 +7,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,20 +34,29 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
           checkArgument(
               !assignments.containsKey(field), "Column '%s' is assigned twice", field.name());
           // The newline ends a trailing comment.
-          String sql = Sql.formatCast("(" + text + "\n)", field.type());
+          String value = "(" + text + "\n)";
           try {
             JsonNode tree = SqlParser.parseCondition(session, text);
             Condition.checkDependsOnlyOnRow(session, tree, false);
             columns.addAll(new ColumnUsage(tree).findUsedColumns(schema));
+            String typeName =
+                session
+                    .describeQuery("SELECT %s FROM (%s)".formatted(value, Sql.selectNoRows(schema)))
+                    .values()
+                    .iterator()
+                    .next();
+            String sql =
+                AssignmentCasts.formatCast(
+                    value, ValueType.parseName(session, typeName), field, field.name());
             // A WHERE clause refuses aggregates, windows and unnest, which depend on other rows or
             // add some.
             session.describeQuery(
                 "SELECT 1 FROM (%s) WHERE %s IS NULL".formatted(Sql.selectNoRows(schema), sql));
+            assignments.put(field, sql);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
                 "Invalid value for column '%s': %s".formatted(field.name(), e.getMessage()), e);
           }
-          assignments.put(field, sql);
         });
     return new Assignments(assignments, columns);
   }

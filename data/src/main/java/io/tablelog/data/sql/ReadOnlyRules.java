@@ -38,6 +38,11 @@ final class ReadOnlyRules {
           "vector_type",
           "write_log");
 
+  /** Binds the SQL in its argument, which the syntax tree shows only as a string. */
+  private static final String BINDING_FUNCTION = "json_serialize_plan";
+
+  private static final String INTERNAL_FUNCTION_PREFIX = "__";
+
   private static final Set<String> QUERY_TYPES =
       Set.of("SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE", "CTE_NODE");
 
@@ -97,7 +102,9 @@ final class ReadOnlyRules {
         .ifPresent(name -> checkArgument(fileAccessAllowed, FILE_ACCESS_MESSAGE, name));
     String function = Ascii.toLowerCase(node.path("function_name").asText());
     checkArgument(
-        !STATEFUL_FUNCTIONS.contains(function),
+        !STATEFUL_FUNCTIONS.contains(function)
+            && !function.equals(BINDING_FUNCTION)
+            && !function.startsWith(INTERNAL_FUNCTION_PREFIX),
         "Queries and conditions can only read, so the function %s() is refused",
         function);
     node.forEach(child -> checkTree(child, fileAccessAllowed));

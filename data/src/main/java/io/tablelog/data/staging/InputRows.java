@@ -10,6 +10,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.Input;
+import io.tablelog.data.input.MemberUsage;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.input.WriteLimits;
 import java.nio.file.Path;
@@ -63,10 +64,7 @@ public final class InputRows {
   private Part addParquet(Path path) {
     ParquetLayout layout = ParquetLayout.describeFile(session, schema, path);
     parquetPaths.computeIfAbsent(layout, unused -> new ArrayList<>()).add(path);
-    return new Part(
-        path.toString(),
-        new Input.Columns(layout.columns().keySet()),
-        layout.selectRows(List.of(path)));
+    return new Part(path.toString(), layout.describeColumns(), layout.selectRows(List.of(path)));
   }
 
   private void checkPartitionCount(TableDefinition definition) {
@@ -90,12 +88,17 @@ public final class InputRows {
           part.name(),
           part.columns().ambiguous().stream().map(Field::name).toList());
       checkArgument(
-          part.columns().equals(first.columns()),
+          part.columns().present().equals(first.columns().present()),
           "%s and %s have different columns",
           first.name(),
           part.name());
     }
     return first.columns().present();
+  }
+
+  /** Returns the struct members that the rows of each file name and omit. */
+  public List<MemberUsage> listMemberUsages() {
+    return parts.stream().map(part -> part.columns().members()).toList();
   }
 
   /** Refuses input that cannot replace the rows for which the SQL {@code condition} is true. */

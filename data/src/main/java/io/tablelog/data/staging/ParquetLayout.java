@@ -5,10 +5,13 @@ import static io.tablelog.data.engine.Sql.quoteName;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.StructType;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
 import io.tablelog.data.input.FieldIndex;
+import io.tablelog.data.input.Input;
+import io.tablelog.data.input.MemberUsage;
 import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -50,6 +53,36 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns) {
       return layout;
     } catch (IllegalArgumentException | TablelogException e) {
       throw describeFailure(path, e);
+    }
+  }
+
+  /** Checks the file, and returns a query with the file's own columns and types. */
+  static String selectStoredColumns(Path path) {
+    ParquetFooter footer = ParquetFooter.readFile(path);
+    try {
+      FileRules.checkInputFile(footer, FileRanges.ofFile(path));
+      FileRules.checkInt96Values(footer, FileRanges.ofFile(path));
+    } catch (IllegalArgumentException e) {
+      throw describeFailure(path, e);
+    }
+    return "FROM read_parquet(%s, hive_partitioning = false)"
+        .formatted(Sql.formatPaths(List.of(path)));
+  }
+
+  Input.Columns describeColumns() {
+    MemberUsage members = new MemberUsage();
+    columns.forEach((field, column) -> recordMembers(field, column.type(), members));
+    return new Input.Columns(columns.keySet()).withMembers(members);
+  }
+
+  private static void recordMembers(Field field, ValueType source, MemberUsage members) {
+    if (field.type() instanceof StructType struct && source.name().equals(ValueType.STRUCT)) {
+      int[] indexes = new FieldIndex(struct.fields()).getIndexes(source.children().keySet());
+      members.recordStruct(struct, indexes);
+      int position = 0;
+      for (ValueType child : source.children().values()) {
+        recordMembers(struct.fields().get(indexes[position++]), child, members);
+      }
     }
   }
 

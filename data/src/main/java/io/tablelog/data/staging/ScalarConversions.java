@@ -1,5 +1,6 @@
 package io.tablelog.data.staging;
 
+import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Sql;
@@ -32,12 +33,14 @@ final class ScalarConversions {
     if (source.equals(target)) {
       return value;
     }
+    if (Sql.isFloatingPoint(source) && type instanceof DecimalType decimal) {
+      String converted = formatTryCast(Sql.formatWidestDecimal(value, decimal.scale()), target);
+      return keepIf(
+          formatTryCast(formatTryCast(converted, "VARCHAR"), source) + " = " + value, converted);
+    }
     if (isNumber(source) && isNumber(target)) {
       // A binary fraction also stands for the shortest decimal that identifies it.
-      boolean fractional =
-          !source.contains("INT")
-              && !target.contains("INT")
-              && (type.isFloatingPoint() || !Sql.isExactNumber(source));
+      boolean fractional = !source.contains("INT") && type.isFloatingPoint();
       String reversibleAsText =
           formatTryCast(formatTryCast(cast, "VARCHAR"), source) + " = " + value;
       return keepIf(fractional ? reversible + " OR " + reversibleAsText : reversible, cast);
@@ -74,7 +77,7 @@ final class ScalarConversions {
   }
 
   private static boolean isNumber(String typeName) {
-    return Sql.isExactNumber(typeName) || typeName.matches("FLOAT|DOUBLE");
+    return Sql.isExactNumber(typeName) || Sql.isFloatingPoint(typeName);
   }
 
   private static boolean isTemporal(String typeName) {

@@ -36,7 +36,7 @@ public final class SubqueryFiles {
       session.executeSql(create + "SELECT " + columns + " " + text.selectRows());
       text.dropTable();
     } else {
-      session.executeSql(create + "FROM read_parquet(" + quoteText(name) + ")");
+      session.executeSql(create + ParquetLayout.selectStoredColumns(Path.of(name)));
     }
   }
 

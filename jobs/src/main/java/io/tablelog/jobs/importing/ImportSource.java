@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -86,25 +87,45 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
     checkArgument(Files.isDirectory(path), "%s is not a directory", location);
     try {
       Path directory = path.toRealPath();
-      checkNoSymbolicLinks(directory);
+      checkEntries(directory);
       return directory.toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** The target of a link may belong to a table whose cleanup deletes it, or be listed twice. */
-  private static void checkNoSymbolicLinks(Path directory) throws IOException {
-    try (Stream<Path> links =
+  /** Refuses the entries that a listing would follow or omit. */
+  private static void checkEntries(Path directory) throws IOException {
+    try (Stream<Path> entries =
         Files.find(
-            directory, Integer.MAX_VALUE, (path, attributes) -> attributes.isSymbolicLink())) {
-      links.forEach(
-          link ->
-              checkArgument(
-                  !HivePaths.isDataFile(directory.relativize(link).toString()),
-                  "Cannot import %s: %s is a symbolic link, whose target its owner may delete; replace it with a copy or a hard link",
-                  directory,
-                  link));
+            directory,
+            Integer.MAX_VALUE,
+            (path, attributes) -> attributes.isSymbolicLink() || !isDecodable(path))) {
+      Path entry =
+          entries
+              .filter(path -> HivePaths.isDataFile(directory.relativize(path).toString()))
+              .findFirst()
+              .orElse(null);
+      checkArgument(
+          entry == null || isDecodable(entry),
+          "Cannot import %s: the name %s is not valid in the locale's encoding; give it a UTF-8 name, and use a UTF-8 locale",
+          directory,
+          entry);
+      // The target of a link may belong to a table whose cleanup deletes it, or be listed twice.
+      checkArgument(
+          entry == null,
+          "Cannot import %s: %s is a symbolic link, whose target its owner may delete; replace it with a copy or a hard link",
+          directory,
+          entry);
+    }
+  }
+
+  /** Returns whether the text of {@code path}, which becomes its key, denotes the same file. */
+  private static boolean isDecodable(Path path) {
+    try {
+      return Path.of(path.toString()).equals(path);
+    } catch (InvalidPathException e) {
+      return false;
     }
   }
 

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.format.ColumnMetaData;
@@ -84,10 +85,39 @@ public final class FileRules {
 
   /** Checks a file whose rows are copied, by a reader that keeps nanoseconds and ignores bounds. */
   public static void checkInputFile(ParquetFooter footer, FileRanges file) {
+    checkInputFields(footer.getRoot(), "");
     verifyChecksums(footer, file, columnIndex -> true);
     applyRule(
         footer,
         (leaf, rowGroup) -> new ChunkValidator(footer, file, leaf, rowGroup).checkCalendar());
+  }
+
+  /** Checks the INT96 values of a file for a reader that truncates them to microseconds. */
+  public static void checkInt96Values(ParquetFooter footer, FileRanges file) {
+    applyRule(
+        footer,
+        (leaf, rowGroup) -> {
+          if (leaf.isInt96()) {
+            new ChunkValidator(footer, file, leaf, rowGroup).checkValues();
+          }
+        });
+  }
+
+  /** DuckDB would give a repeated name a suffix, and read a wider decimal as a double. */
+  private static void checkInputFields(ParquetField parent, String pathPrefix) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (ParquetField field : parent.children()) {
+      String path = pathPrefix + field.getName();
+      checkArgument(names.add(field.getName()), "column '%s' occurs twice", path);
+      int precision = ParquetTypes.getPrecision(field.element());
+      checkArgument(
+          precision <= DecimalType.MAX_PRECISION,
+          "column '%s' is a decimal with precision=%s, but the limit is %s digits; write it as a narrower decimal or as a string",
+          path,
+          precision,
+          DecimalType.MAX_PRECISION);
+      checkInputFields(field, path + ".");
+    }
   }
 
   /** Verifies the page checksums, if the file has any, for a reader that ignores them. */

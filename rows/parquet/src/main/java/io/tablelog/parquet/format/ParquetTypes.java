@@ -85,6 +85,17 @@ public final class ParquetTypes {
                 });
   }
 
+  /** Returns the declared precision of a decimal, or 0 for another type. */
+  static int getPrecision(SchemaElement element) {
+    if (findConvertedType(element) != ConvertedType.DECIMAL) {
+      return 0;
+    }
+    LogicalType logical = element.getLogicalType();
+    return logical != null && logical.isSetDECIMAL()
+        ? logical.getDECIMAL().getPrecision()
+        : element.getPrecision();
+  }
+
   public static boolean isUnsigned(SchemaElement element) {
     ConvertedType converted = findConvertedType(element);
     return converted != null && converted.name().startsWith("UINT");
@@ -111,10 +122,11 @@ public final class ParquetTypes {
                   ? PrimitiveType.TIMESTAMP_NTZ
                   : PrimitiveType.TIMESTAMP;
           case DECIMAL ->
-              logical != null && logical.isSetDECIMAL()
-                  ? findDecimalType(
-                      logical.getDECIMAL().getPrecision(), logical.getDECIMAL().getScale())
-                  : findDecimalType(element.getPrecision(), element.getScale());
+              findDecimalType(
+                  getPrecision(element),
+                  logical != null && logical.isSetDECIMAL()
+                      ? logical.getDECIMAL().getScale()
+                      : element.getScale());
           default -> null;
         });
   }
