@@ -32,7 +32,7 @@ That follows from not trusting the disk.
 - **At most once.** A proposer whose accept round is preempted cannot tell whether another proposer completed its write. Repeating it can resurrect a
   deleted object. Values carry the ids of their last 32 writes; beyond those the client gets 500.
 - **Unconfirmed copies.** Catch-up may copy a proposal that was never chosen. With the original it would form a read quorum, and a later restore of an
-  older disk image could bring back a higher ballot. Such a copy gets a marked ballot, so the next read runs a full round. No test reaches this case.
+  older disk image could bring back a higher ballot. Such a copy gets a marked ballot, so the next read runs a full round. `ProposalTest` has this case.
 - **Addressee ids.** A node of another cluster that takes a stopped node's port would have voted. Each request now names its addressee.
 
 ## Does the check find bugs?

@@ -15,10 +15,14 @@ final class BucketChecks {
         "lifecycle rules",
         name -> checkExpiration(name, read.join()),
         Finding.Status.WARN,
-        "Grant s3:GetLifecycleConfiguration and s3:GetBucketVersioning, or confirm that no rule expires or archives objects in the warehouse.");
+        "Grant s3:GetLifecycleConfiguration, or confirm that no rule expires or archives objects in the warehouse.");
     if (!read.isCompletedExceptionally()) {
       findings.addFinding(checkIncompleteUploads("incomplete uploads", read.join()));
-      findings.addFinding(checkVersioning("versioning", read.join()));
+      findings.runCheck(
+          "versioning",
+          name -> checkVersioning(name, read.join(), store.readIsVersioned().join()),
+          Finding.Status.WARN,
+          "Grant s3:GetBucketVersioning, or confirm that the bucket keeps no old versions.");
     }
   }
 
@@ -42,8 +46,9 @@ final class BucketChecks {
             "Add a lifecycle rule with AbortIncompleteMultipartUpload.");
   }
 
-  private static Finding checkVersioning(String name, BucketConfiguration bucket) {
-    if (!bucket.isVersioned()) {
+  private static Finding checkVersioning(
+      String name, BucketConfiguration bucket, boolean isVersioned) {
+    if (!isVersioned) {
       return Finding.createPass(name, "the bucket keeps no old versions");
     }
     return bucket.noncurrentExpirationDays().isPresent()

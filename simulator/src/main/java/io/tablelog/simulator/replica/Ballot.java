@@ -27,11 +27,16 @@ public record Ballot(long epoch, long counter, long tieBreaker) implements Compa
   }
 
   /**
-   * Returns a ballot that has the same order relative to every other proposal but is not equal to
-   * this one, so a copy that carries it forms no read quorum with the original.
+   * Returns a ballot that has the same order relative to every other proposal but is not {@link
+   * #isConfirmed}.
    */
   public Ballot markUnconfirmed() {
-    return epoch == 0 ? this : new Ballot(epoch, counter, tieBreaker + 1);
+    return epoch == 0 ? this : new Ballot(epoch, counter, tieBreaker | 1);
+  }
+
+  /** Returns whether an entry with this ballot counts as a vote in a read quorum. */
+  public boolean isConfirmed() {
+    return Long.numberOfTrailingZeros(tieBreaker) >= RESERVED_BIT_COUNT;
   }
 
   public boolean isAfter(Ballot other) {

@@ -113,6 +113,7 @@ final class ChunkFiles implements AutoCloseable {
       Files.move(temporaryFile, getFile(entry.key()), StandardCopyOption.ATOMIC_MOVE);
       syncDirectory(directory);
     } catch (IOException e) {
+      temporaryFile.toFile().delete();
       throw new UncheckedIOException(e);
     } finally {
       queuedBytes.addAndGet(-entry.body().length);

@@ -3,6 +3,7 @@ package io.tablelog.simulator.replica;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,7 +17,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -29,23 +29,29 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Entries and the epoch in RocksDB, and chunks beside it. Thread-safe; no call may overlap or
  * follow {@link #close}.
  */
 final class DiskStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskStore.class);
   private static final int BALLOT_BYTES = 3 * Long.BYTES;
   private static final long MEMTABLE_BYTES = 8L << 20;
   private static final byte[] EPOCH_KEY = "epoch".getBytes(UTF_8);
   private static final byte[] IDENTITY_KEY = "identity".getBytes(UTF_8);
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+  private final RateLimiter failureLogLimiter = RateLimiter.create(0.1);
   private final Path directory;
   private final RocksDB database;
   private final ColumnFamilyHandle headers;
@@ -175,10 +181,14 @@ final class DiskStore implements AutoCloseable {
         byte[] stored = readHeader(keyBytes);
         return decodeEntry(key, stored, stored == null ? null : chunkFiles.readChunk(key));
       }
-      // One multi-get reads both column families at the same sequence number.
-      List<byte[]> values =
-          database.multiGetAsList(List.of(headers, bodies), List.of(keyBytes, keyBytes));
-      return decodeEntry(key, values.get(0), values.get(1));
+      Snapshot snapshot = database.getSnapshot();
+      try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
+        byte[] stored = database.get(headers, options, keyBytes);
+        return decodeEntry(
+            key, stored, stored == null ? null : database.get(bodies, options, keyBytes));
+      } finally {
+        database.releaseSnapshot(snapshot);
+      }
     } catch (RocksDBException | IOException e) {
       throw wrapFailure(e);
     }
@@ -193,9 +203,14 @@ final class DiskStore implements AutoCloseable {
       List<byte[]> stored =
           database.multiGetAsList(
               Collections.nCopies(keys.size(), headers), keys.stream().map(Key::getBytes).toList());
-      return IntStream.range(0, keys.size())
-          .mapToObj(index -> decodeEntry(keys.get(index), stored.get(index), null))
-          .toList();
+      List<Entry> entries = new ArrayList<>();
+      for (int index = 0; index < keys.size(); index++) {
+        Key key = keys.get(index);
+        // A multi-get also returns null for a key that it cannot read. A single get throws.
+        byte[] header = stored.get(index) == null ? readHeader(key.getBytes()) : stored.get(index);
+        entries.add(decodeEntry(key, header, null));
+      }
+      return entries;
     } catch (RocksDBException e) {
       throw wrapFailure(e);
     }
@@ -218,12 +233,8 @@ final class DiskStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Uses a multi-get, because the binding's single get reports a missing key by a slow C++
-   * exception.
-   */
   private byte @Nullable [] readHeader(byte[] keyBytes) throws RocksDBException {
-    return database.multiGetAsList(List.of(headers), List.of(keyBytes)).get(0);
+    return database.get(headers, keyBytes);
   }
 
   /** Stores the entries and the epoch atomically, with one fsync. */
@@ -272,6 +283,9 @@ final class DiskStore implements AutoCloseable {
   }
 
   private UncheckedIOException wrapFailure(Exception cause) {
+    if (failureLogLimiter.tryAcquire()) {
+      LOG.error("I/O error in {}: {}", directory, cause.getMessage());
+    }
     return new UncheckedIOException(
         new IOException("I/O error in %s: %s".formatted(directory, cause.getMessage()), cause));
   }

@@ -52,6 +52,16 @@ public final class InitialWrites {
         keys.stream().map(key -> Entry.createEmpty(key, CHUNK_DELETION_BALLOT)).toList());
   }
 
+  /**
+   * Returns whether {@code entry}, which was read with its body, is a chunk whose file is damaged
+   * or missing.
+   */
+  static boolean isDamagedChunk(Entry entry) {
+    return entry.key().isChunkKey()
+        && entry.ballot().equals(CHUNK_BALLOT)
+        && entry.body().length == 0;
+  }
+
   /** Reads a chunk from the least loaded replica that has it, hedging if that one is slow. */
   public CompletableFuture<byte[]> readChunk(Key key) {
     return cluster.retryUntil(Cluster.createDeadline(), () -> new ChunkRead(key).askNextReplica());

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures fail with {@link UnavailableException} when the key's group has no majority.
  */
 public final class Registers {
+  /** A repair holds a body, and a listing may need thousands of repairs. */
+  private static final int REPAIR_QUEUE_COUNT = 32;
+
   private final Cluster cluster;
 
   /** The last queued update of each key. One proposer per node and key limits preemption. */
   private final Map<Key, CompletableFuture<Update>> lastUpdates = new ConcurrentHashMap<>();
+
+  private final Map<Integer, CompletableFuture<Value>> lastRepairs = new ConcurrentHashMap<>();
 
   public Registers(Cluster cluster) {
     this.cluster = cluster;
@@ -82,9 +88,14 @@ public final class Registers {
 
   /** Returns the value that a majority agrees on, reading the key again if this one does not. */
   CompletableFuture<Value> resolveVotes(Votes votes) {
+    Key key = votes.highest().key();
     return votes.isUnanimous()
         ? completedFuture(Value.decodeEntry(votes.highest()))
-        : readValue(votes.highest().key(), true);
+        : enqueueOperation(
+            lastRepairs,
+            Math.floorMod(key.hashCode(), REPAIR_QUEUE_COUNT),
+            Cluster.createDeadline(),
+            () -> readValue(key, true).thenApply(Value::withoutBody));
   }
 
   /**
@@ -116,8 +127,23 @@ public final class Registers {
       Key key, Function<Value, Optional<Value>> change, List<Update> sentUpdates) {
     long deadlineNanos = Cluster.createDeadline();
     Proposal proposal = new Proposal(cluster.getGroup(key), key, change, sentUpdates);
-    CompletableFuture<Update> result = new CompletableFuture<>();
-    CompletableFuture<Update> predecessor = lastUpdates.put(key, result);
+    return enqueueOperation(
+        lastUpdates,
+        key,
+        deadlineNanos,
+        () -> cluster.retryUntil(deadlineNanos, proposal::runRound));
+  }
+
+  /**
+   * Starts {@code operation} when the last one of {@code key} in {@code lastOperations} has ended.
+   */
+  private <K, T> CompletableFuture<T> enqueueOperation(
+      Map<K, CompletableFuture<T>> lastOperations,
+      K key,
+      long deadlineNanos,
+      Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    CompletableFuture<T> predecessor = lastOperations.put(key, result);
     CompletableFuture<Void> turn =
         predecessor == null
             ? completedFuture(null)
@@ -125,10 +151,10 @@ public final class Registers {
                 .handleAsync((update, failure) -> failure, cluster.getScheduler())
                 .thenCompose(failure -> checkDeadline(deadlineNanos, failure));
     var unused =
-        turn.thenCompose(ignored -> cluster.retryUntil(deadlineNanos, proposal::runRound))
+        turn.thenCompose(ignored -> operation.get())
             .whenComplete(
                 (update, failure) -> {
-                  lastUpdates.remove(key, result);
+                  lastOperations.remove(key, result);
                   if (failure == null) {
                     result.complete(update);
                   } else {
@@ -142,7 +168,7 @@ public final class Registers {
   private static CompletableFuture<Void> checkDeadline(
       long deadlineNanos, @Nullable Throwable predecessorFailure) {
     return predecessorFailure != null && System.nanoTime() - deadlineNanos > 0
-        ? failedFuture(new UnavailableException("Earlier writes to the same key timed out"))
+        ? failedFuture(new UnavailableException("Earlier requests in the same queue timed out"))
         : completedFuture(null);
   }
 }

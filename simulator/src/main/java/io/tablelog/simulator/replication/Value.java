@@ -117,4 +117,8 @@ public record Value(
     header.get(metadata);
     return new Value(version, writeIds, firstDeletedMillis, metadata, entry.body());
   }
+
+  Value withoutBody() {
+    return new Value(version, writeIds, firstDeletedMillis, metadata, Entry.NO_BYTES);
+  }
 }

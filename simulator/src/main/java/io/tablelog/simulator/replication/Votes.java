@@ -14,7 +14,7 @@ record Votes(Entry highest, boolean isUnanimous) {
 
   static Votes countVotes(List<Entry> entries) {
     Entry highest = entries.get(0);
-    boolean isUnanimous = true;
+    boolean isUnanimous = highest.ballot().isConfirmed();
     for (Entry entry : entries) {
       isUnanimous &= entry.ballot().equals(highest.ballot());
       if (entry.ballot().isAfter(highest.ballot())) {

@@ -14,7 +14,7 @@ import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * The parts of a bucket's lifecycle and versioning configuration that affect one prefix.
+ * The parts of a bucket's lifecycle configuration that affect one prefix.
  *
  * @param destructiveRuleIds the enabled rules that may delete its current objects, or move them to
  *     a storage class that cannot be read at once
@@ -24,12 +24,14 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public record BucketConfiguration(
     List<String> destructiveRuleIds,
     boolean abortsIncompleteUploads,
-    boolean isVersioned,
     OptionalInt noncurrentExpirationDays) {
   private static final Set<String> ARCHIVE_CLASSES = Set.of("GLACIER", "DEEP_ARCHIVE");
 
   static BucketConfiguration readConfiguration(S3Transport transport, String prefix) {
-    List<LifecycleRule> rules = Retries.retryOperation(() -> readRules(transport));
+    return summarizeRules(Retries.retryOperation(() -> readRules(transport)), prefix);
+  }
+
+  static boolean readIsVersioned(S3Transport transport) {
     GetBucketVersioningResponse versioning =
         Retries.retryOperation(
             () ->
@@ -43,11 +45,10 @@ public record BucketConfiguration(
                                     .bucket(transport.getBucket())
                                     .overrideConfiguration(overrides))));
     // A bucket whose versioning is suspended keeps its earlier versions.
-    return summarizeRules(rules, versioning.status() != null, prefix);
+    return versioning.status() != null;
   }
 
-  static BucketConfiguration summarizeRules(
-      List<LifecycleRule> allRules, boolean isVersioned, String prefix) {
+  static BucketConfiguration summarizeRules(List<LifecycleRule> allRules, String prefix) {
     List<LifecycleRule> rules =
         allRules.stream()
             .filter(rule -> rule.status() == ExpirationStatus.ENABLED && !requiresTag(rule))
@@ -62,7 +63,6 @@ public record BucketConfiguration(
             .map(rule -> Objects.toString(rule.id(), "(unnamed)"))
             .toList(),
         coveringRules.stream().anyMatch(rule -> rule.abortIncompleteMultipartUpload() != null),
-        isVersioned,
         coveringRules.stream()
             .map(LifecycleRule::noncurrentVersionExpiration)
             .filter(

@@ -72,7 +72,10 @@ final class EndpointBalancer<T> {
     return chosen;
   }
 
-  /** Ends a request. An endpoint that did not respond is avoided for a short time. */
+  /**
+   * Ends a request. An endpoint that did not respond, or only with a server error, is avoided for a
+   * short time.
+   */
   synchronized void releaseEndpoint(Endpoint<T> endpoint, boolean responded) {
     endpoint.inFlightCount--;
     if (responded) {

@@ -1,7 +1,10 @@
 package io.tablelog.storage.s3;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -51,7 +54,7 @@ final class S3HttpClient implements SdkHttpClient {
           throw new IOException(
               "The successful response to a PUT has a body, which may report an error");
         }
-        return response;
+        return response.httpResponse().isSuccessful() ? response : bufferBody(response);
       }
 
       @Override
@@ -68,5 +71,21 @@ final class S3HttpClient implements SdkHttpClient {
 
   private static boolean hasContent(HttpExecuteResponse response) throws IOException {
     return response.responseBody().isPresent() && response.responseBody().get().read() >= 0;
+  }
+
+  /**
+   * The SDK ignores an I/O error in the body of an error, and would report its status without the
+   * code.
+   */
+  private static HttpExecuteResponse bufferBody(HttpExecuteResponse response) throws IOException {
+    if (response.responseBody().isEmpty()) {
+      return response;
+    }
+    try (InputStream body = response.responseBody().get()) {
+      return HttpExecuteResponse.builder()
+          .response(response.httpResponse())
+          .responseBody(AbortableInputStream.create(new ByteArrayInputStream(body.readAllBytes())))
+          .build();
+    }
   }
 }

@@ -22,8 +22,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Blocking single requests for objects in memory. Keys include the root prefix. */
 final class S3ObjectRequests {
+  private static final int MAX_HEAD_ATTEMPTS = 3;
+
   private final S3Transport transport;
-  private volatile boolean bucketConfirmed;
 
   S3ObjectRequests(S3Transport transport) {
     this.transport = transport;
@@ -59,29 +60,34 @@ final class S3ObjectRequests {
   }
 
   Optional<HeadObjectResponse> headObject(String key) {
-    Optional<HeadObjectResponse> found =
-        transport.sendRequest(
-            SdkHttpMethod.HEAD,
-            key,
-            (client, overrides) -> {
-              try {
-                return Optional.of(
-                    client.headObject(
-                        request ->
-                            request
-                                .bucket(transport.getBucket())
-                                .key(key)
-                                .overrideConfiguration(overrides)));
-              } catch (NoSuchKeyException e) {
-                return Optional.empty();
-              }
-            });
-    if (found.isEmpty() && !bucketConfirmed) {
-      // A HEAD response has no error code, so one GET must show that its 404 refers to the key.
-      var unused = getRange(key, 0, 1);
-      bucketConfirmed = true;
+    for (int attempt = 0; attempt < MAX_HEAD_ATTEMPTS; attempt++) {
+      Optional<HeadObjectResponse> found = sendHead(key);
+      // A HEAD response has no error code, so a GET must show that its 404 refers to the key.
+      if (found.isPresent() || getRange(key, 0, 1).isEmpty()) {
+        return found;
+      }
     }
-    return found;
+    throw new StorageException(
+        "HEAD of key=" + key + " gets HTTP 404, but GET finds the object", true);
+  }
+
+  private Optional<HeadObjectResponse> sendHead(String key) {
+    return transport.sendRequest(
+        SdkHttpMethod.HEAD,
+        key,
+        (client, overrides) -> {
+          try {
+            return Optional.of(
+                client.headObject(
+                    request ->
+                        request
+                            .bucket(transport.getBucket())
+                            .key(key)
+                            .overrideConfiguration(overrides)));
+          } catch (NoSuchKeyException e) {
+            return Optional.empty();
+          }
+        });
   }
 
   CreateResult createIfAbsent(String key, byte[] bytes) {

@@ -164,8 +164,14 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /**
-   * Needs the permissions {@code s3:GetLifecycleConfiguration} and {@code s3:GetBucketVersioning}.
+   * Returns whether the bucket keeps old versions. Needs the permission {@code
+   * s3:GetBucketVersioning}.
    */
+  public CompletableFuture<Boolean> readIsVersioned() {
+    return listingExecutor.submitOperation(() -> BucketConfiguration.readIsVersioned(transport));
+  }
+
+  /** Needs the permission {@code s3:GetLifecycleConfiguration}. */
   public CompletableFuture<BucketConfiguration> readBucketConfiguration() {
     return listingExecutor.submitOperation(
         () -> BucketConfiguration.readConfiguration(transport, rootPrefix));

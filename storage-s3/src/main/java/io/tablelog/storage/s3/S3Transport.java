@@ -1,6 +1,7 @@
 package io.tablelog.storage.s3;
 
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.ThrottledException;
 import io.tablelog.storage.s3.EndpointBalancer.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -127,6 +128,8 @@ final class S3Transport implements AutoCloseable {
         return result;
       } catch (AwsServiceException response) {
         StorageException anonymous = S3Errors.convertResponse(ANY_REQUEST, response);
+        // Throttling applies to a prefix, on every endpoint.
+        responded = response.statusCode() < 500 || anonymous instanceof ThrottledException;
         lastFailure =
             Optional.of(anonymous).filter(StorageException::isRetryable).map(Throwable::getMessage);
         // The SDK signs the next request with the time of the service that rejected this one.

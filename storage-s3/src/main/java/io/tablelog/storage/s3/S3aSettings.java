@@ -124,18 +124,24 @@ public final class S3aSettings {
 
   private static void translateEndpoint(S3aTranslation s3a) {
     s3a.refuseOption("endpoint.fips", "false", ENDPOINT_VARIABLES);
+    boolean usesS3aEndpoint = false;
     if (s3a.selectGroup(List.of("endpoint"), ENDPOINT_VARIABLES)) {
       String host = s3a.findOption("endpoint").orElseThrow();
       if (!PUBLIC_AMAZON_HOST.matcher(host).matches()) {
         s3a.setVariable(
             Variables.S3_ENDPOINT, addScheme(host, s3a.isEnabled("connection.ssl.enabled", true)));
-        s3a.setVariable(
-            Variables.PATH_STYLE, Boolean.toString(s3a.isEnabled("path.style.access", false)));
+        usesS3aEndpoint = true;
       }
       Matcher region = REGION_IN_HOST.matcher(host);
       if (region.find()) {
         s3a.setVariable(Variables.REGION, region.group(1));
       }
+    }
+    // Hadoop always has a global path style, so that one applies only to its own endpoint.
+    if (s3a.hasBucketOption("path.style.access")
+        || (usesS3aEndpoint && s3a.findVariable(Variables.PATH_STYLE).isEmpty())) {
+      s3a.setVariable(
+          Variables.PATH_STYLE, Boolean.toString(s3a.isEnabled("path.style.access", false)));
     }
     if (s3a.selectGroup(List.of("endpoint.region"), Variables.REGION, Variables.DEFAULT_REGION)) {
       s3a.copyOption("endpoint.region", Variables.REGION);

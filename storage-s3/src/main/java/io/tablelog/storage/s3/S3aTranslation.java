@@ -38,9 +38,13 @@ final class S3aTranslation {
     translated.put(name, value);
   }
 
+  boolean hasBucketOption(String option) {
+    return source.findValue(getBucketKey(option)).isPresent();
+  }
+
   /** Returns whether {@code option} is set and has priority over {@code variables}. */
   boolean hasPriority(String option, String... variables) {
-    return source.findValue(getBucketKey(option)).isPresent()
+    return hasBucketOption(option)
         || (source.findValue(PREFIX + option).isPresent() && source.findValue(variables).isEmpty());
   }
 
@@ -78,7 +82,7 @@ final class S3aTranslation {
 
   IllegalArgumentException createRefusal(String option, String value, String variable) {
     return new IllegalArgumentException(
-        source.findValue(getBucketKey(option)).isPresent()
+        hasBucketOption(option)
             ? "%s=%s is not supported by Tablelog; remove it".formatted(getBucketKey(option), value)
             : "%s=%s is not supported by Tablelog; remove it, or override it with the variable %s"
                 .formatted(PREFIX + option, value, variable));

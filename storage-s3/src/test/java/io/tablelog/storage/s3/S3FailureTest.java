@@ -3,7 +3,9 @@ package io.tablelog.storage.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -267,6 +269,76 @@ class S3FailureTest {
             "AWS_SECRET_ACCESS_KEY", "test");
     assertThatThrownBy(() -> ObjectStores.openStore(location, environment))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void confirmsEvery404OfAHeadRequest() throws IOException {
+    AtomicInteger gatewayFailureCount = new AtomicInteger();
+    ObjectStore store =
+        openStore(
+            startServer(
+                exchange -> {
+                  if (gatewayFailureCount.getAndDecrement() > 0) {
+                    sendError(exchange, 404, "");
+                  } else if (exchange.getRequestURI().getPath().endsWith("absent")) {
+                    sendError(exchange, 404, "NoSuchKey");
+                  } else {
+                    exchange
+                        .getResponseHeaders()
+                        .add("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+                    if (exchange.getRequestMethod().equals("HEAD")) {
+                      exchange.getResponseHeaders().add("Content-Length", "1");
+                    }
+                    sendBody(exchange, 200, "x");
+                  }
+                }));
+    assertThat(store.headObject("absent").join()).isEmpty();
+
+    gatewayFailureCount.set(1);
+    assertThat(store.headObject("present").join()).isPresent();
+    gatewayFailureCount.set(2);
+    assertFailure(store.headObject("present"), false);
+    assertThat(store.headObject("present").join()).isPresent();
+  }
+
+  @Test
+  void retriesAnErrorWhoseBodyIsTruncated() throws IOException {
+    URI endpoint =
+        startServer(
+            exchange -> {
+              exchange.sendResponseHeaders(404, 100);
+              exchange.getResponseBody().flush();
+              exchange.getResponseBody().close();
+            });
+
+    assertFailure(openStore(endpoint).getObject("key"), true);
+  }
+
+  @Test
+  void sendsTheRetryOfAServerErrorToAnotherEndpoint() throws Exception {
+    CountDownLatch slowRequest = new CountDownLatch(1);
+    URI busyEndpoint =
+        startServer(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().endsWith("slow")) {
+                slowRequest.countDown();
+              } else {
+                sendError(exchange, 404, "NoSuchKey");
+              }
+            });
+    ObjectStore store =
+        openStore(busyEndpoint, startServer(exchange -> sendError(exchange, 503, "Unavailable")));
+    CompletableFuture<Void> isBusy =
+        CompletableFuture.runAsync(() -> Uninterruptibles.awaitUninterruptibly(slowRequest));
+    while (!isBusy.isDone()) {
+      CompletableFuture.anyOf(isBusy, store.getObject("slow"))
+          .exceptionally(failure -> null)
+          .join();
+    }
+
+    // The failing endpoint has fewer requests in flight, so only its penalty can divert a retry.
+    assertThat(Stream.generate(() -> catchThrowable(store.getObject("key")::join)).limit(5))
+        .containsNull();
   }
 
   private static void assertFailure(CompletableFuture<?> future, boolean expectedRetryable) {

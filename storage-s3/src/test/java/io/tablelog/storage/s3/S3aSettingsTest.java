@@ -27,6 +27,24 @@ class S3aSettingsTest {
     assertThat(variables.get(Variables.REGION)).isEqualTo(expectedRegion);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "fs.s3a.endpoint, TABLELOG_S3_PATH_STYLE, true, true",
+    "fs.s3a.endpoint, fs.s3a.path.style.access, true, true",
+    "fs.s3a.endpoint, fs.s3a.other, true, false",
+    "fs.s3a.bucket.lake.endpoint, TABLELOG_S3_PATH_STYLE, true, true",
+    "AWS_ENDPOINT_URL, fs.s3a.bucket.lake.path.style.access, false, false",
+    "AWS_ENDPOINT_URL, fs.s3a.path.style.access, false,"
+  })
+  void selectsThePathStyleByItsOwnPriority(
+      String endpointSetting, String styleSetting, String style, String expectedStyle) {
+    Map<String, String> settings =
+        Map.of(endpointSetting, "http://store.invalid", styleSetting, style);
+
+    assertThat(S3aSettings.translateSettings(settings, "lake").get(Variables.PATH_STYLE))
+        .isEqualTo(expectedStyle);
+  }
+
   @Test
   void takesRelatedSettingsFromOneSource() {
     Map<String, String> settings =
