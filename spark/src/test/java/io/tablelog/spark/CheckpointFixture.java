@@ -11,12 +11,13 @@ import org.apache.spark.sql.streaming.DataStreamWriter;
 import org.apache.spark.sql.streaming.Trigger;
 
 /**
- * The streams of {@code fixtures/checkpoints-1.zip}. That archive is the directory that {@link
- * #main} writes when it runs on the first release's connector.
+ * The streams of {@code fixtures/checkpoints-N.zip}. Each archive is the directory that {@link
+ * #main} writes on the connector of the release with format version N, without Hadoop's checksums.
+ * The first one lacks the sink {@code seeded}.
  */
 record CheckpointFixture(SparkSession spark, Path directory) {
   /** Each is the name of a sink table and of its checkpoint. */
-  static final List<String> SINKS = List.of("default_id", "named", "each_batch");
+  static final List<String> SINKS = List.of("default_id", "named", "each_batch", "seeded");
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Path.of(arguments[0]);
@@ -36,14 +37,21 @@ record CheckpointFixture(SparkSession spark, Path directory) {
   }
 
   void runStream(String sink, String checkpoint) throws Exception {
-    DataStreamWriter<Row> writer =
+    Dataset<Row> input =
         spark
             .readStream()
             .options(
                 sink.equals("named")
                     ? Map.of("starting-version", "2")
                     : Map.of("max-files-per-trigger", "2"))
-            .table("input")
+            .table("input");
+    DataStreamWriter<Row> writer =
+        (sink.equals("seeded")
+                ? input
+                    .where("rand(7) >= 0")
+                    .join(spark.table("input").select("id"), "id")
+                    .selectExpr("id", "upper(p) AS p")
+                : input)
             .writeStream()
             .option("checkpointLocation", directory.resolve(checkpoint).toString())
             .trigger(Trigger.AvailableNow());
@@ -55,6 +63,7 @@ record CheckpointFixture(SparkSession spark, Path directory) {
         switch (sink) {
           case "each_batch" -> writer.foreachBatch(append).start();
           case "named" -> writer.option("writer-id", "loader").toTable(sink);
+          case "seeded" -> writer.queryName("seeded").toTable(sink);
           default -> writer.toTable(sink);
         };
     query.awaitTermination();

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams whose checkpoint is on S3, with credentials that only their session has. */
@@ -134,6 +135,50 @@ class S3CheckpointTest extends StreamFixture {
     }
     try (var input = files.open(path)) {
       assertThat(Arrays.mismatch(input.readAllBytes(), content)).isEqualTo(-1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2.delta, 3",
+    "2.delta.crc, 3",
+    "left-keyToNumValues/2.changelog, 3",
+    "2.zip, 3",
+    "2.zip, 9000000"
+  })
+  void keepsTheStateOfACommittedMicroBatch(String name, int byteCount) throws IOException {
+    String stateFile = "state/0/0/" + name;
+    writeFile("commits/0", 1);
+    writeFile(stateFile, 1);
+    writeFile(stateFile, 2);
+    writeFile("commits/1", 1);
+
+    assertThatThrownBy(() -> writeFile(stateFile, byteCount))
+        .hasMessageContaining("has completed micro-batch 1");
+    assertThat(readFile(stateFile)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2.delta, 2.snapshot", "2.changelog, 2.zip"})
+  void replacesTheSnapshotOfACommittedMicroBatch(String changes, String snapshot)
+      throws IOException {
+    writeFile("state/0/0/" + changes, 1);
+    writeFile("commits/1", 1);
+    writeFile("state/0/0/" + snapshot, 1);
+    writeFile("state/0/0/" + snapshot, 2);
+
+    assertThat(readFile("state/0/0/" + snapshot)).hasSize(2);
+  }
+
+  private void writeFile(String name, int byteCount) throws IOException {
+    try (var output = createManager().createAtomic(new Path(checkpoint, name), true)) {
+      output.write(new byte[byteCount]);
+    }
+  }
+
+  private byte[] readFile(String name) throws IOException {
+    try (var input = createManager().open(new Path(checkpoint, name))) {
+      return input.readAllBytes();
     }
   }
 

@@ -3,15 +3,20 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.SourceIdMismatchException;
 import java.io.File;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Resumes the streams that {@link CheckpointFixture} ran on the first release. */
+/** Resumes the streams that {@link CheckpointFixture} ran on the released connectors. */
 class StoredCheckpointTest extends SparkFixture {
   @ParameterizedTest
   @CsvSource({"default_id, 1", "named, 0", "each_batch, 1"})
@@ -41,6 +46,91 @@ class StoredCheckpointTest extends SparkFixture {
     assertExactReplay(streams, sink, lastEpoch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"default_id, 1", "named, 0", "each_batch, 1", "seeded, 1"})
+  void resumesOnlyOriginalCheckpointOfSecondRelease(String sink, int lastEpoch) throws Exception {
+    CheckpointFixture streams = extractFixture(2);
+    assertThatThrownBy(() -> streams.runStream(sink, "new"))
+        .rootCause()
+        .hasMessageFindingMatch("set a new writer.id");
+    assertExactReplay(streams, sink, lastEpoch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"writer-id, renamed", "shuffle, false"})
+  void refusesReplayUnderAnotherIdThanTheFirstReleaseUsed(String option, String value)
+      throws Exception {
+    CheckpointFixture streams = extractFixture();
+    Files.delete(directory.resolve("named/commits/0"));
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> copyInput("named", "named", Map.of(option, value)))
+          .hasMessageContaining("with writer-id=loader");
+    }
+    streams.runStream("named", "named");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    copyInput("named", "named", Map.of(option, value));
+    assertThat(queryRows("SELECT id FROM named")).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void refusesAnotherWriterIdWhileTheFirstReleaseMayCommit() throws Exception {
+    CheckpointFixture streams = extractFixture();
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    // The entry of a driver that is paused in micro-batch 1.
+    Files.writeString(
+        directory.resolve("named/offsets/1"),
+        Files.readString(directory.resolve("named/offsets/0"))
+            .replace("\"version\":2", "\"version\":3"));
+    assertThatThrownBy(() -> copyInput("named", "named", Map.of("writer-id", "renamed")))
+        .hasMessageContaining("with writer-id=loader");
+    streams.runStream("named", "named");
+    assertThat(queryRows("SELECT id FROM named")).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  /** The first release ignores txnAppId, and replays under the query's id and the offsets' hash. */
+  @ParameterizedTest
+  @CsvSource({"shuffle, false", "txnAppId, orders"})
+  void refusesReplayByFirstRelease(String option, String value) throws Exception {
+    var unused = extractFixture();
+    copyInput("named", "new", Map.of(option, value));
+    String queryId =
+        new ObjectMapper().readTree(directory.resolve("new/metadata").toFile()).get("id").asText();
+    BatchId replay = BatchId.of("spark-" + queryId, 0).withSourceId("hash");
+    assertThatThrownBy(() -> catalog.loadTable("named").commitFiles(List.of(), replay))
+        .isInstanceOf(SourceIdMismatchException.class);
+  }
+
+  @Test
+  void refusesSecondCheckpointOnATableOfTheFirstRelease() throws Exception {
+    var unused = extractFixture();
+    copyInput("named", "first", Map.of());
+    assertThatThrownBy(() -> copyInput("named", "second", Map.of()))
+        .hasMessageContaining("from another checkpoint");
+    runSql("TRUNCATE TABLE named");
+    copyInput("named", "second", Map.of());
+    assertThat(queryRows("SELECT id FROM named")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void keepsOffsetFormatOfFirstReleaseUntilUpgrade() throws Exception {
+    CheckpointFixture streams = extractFixture();
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    streams.runStream("named", "named");
+    assertThat(directory.resolve("named/offsets/1"))
+        .content()
+        .endsWith("{\"incarnation\":1,\"version\":3,\"snapshotFileIndex\":-1}");
+    assertThat(catalog.loadTable("input").upgradeFormat()).isTrue();
+    runSql("INSERT INTO input VALUES (5, 'a')");
+    streams.runStream("named", "named");
+    assertThat(directory.resolve("named/offsets/2")).content().contains("tableId");
+  }
+
+  private void copyInput(String sink, String checkpoint, Map<String, String> options)
+      throws Exception {
+    runStream(
+        spark.readStream().option("starting-version", 2).table("input"), sink, checkpoint, options);
+  }
+
   @Test
   void changesRowsOfATableThatHasNoRowIds() throws Exception {
     var unused = extractFixture();
@@ -60,7 +150,13 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   private CheckpointFixture extractFixture() throws Exception {
-    FileUtil.unZip(new File("src/test/resources/fixtures/checkpoints-1.zip"), directory.toFile());
+    return extractFixture(1);
+  }
+
+  private CheckpointFixture extractFixture(int formatVersion) throws Exception {
+    FileUtil.unZip(
+        new File("src/test/resources/fixtures/checkpoints-" + formatVersion + ".zip"),
+        directory.toFile());
     return new CheckpointFixture(spark, directory);
   }
 }

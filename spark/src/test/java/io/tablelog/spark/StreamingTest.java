@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.StreamingQueryException;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamingTest extends StreamFixture {
@@ -190,6 +192,22 @@ class StreamingTest extends StreamFixture {
     assertThat(listFiles("output")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refreshesCachedSink(boolean usesFormat) throws Exception {
+    var writer = createWriter(readInput());
+    StreamingQuery query =
+        usesFormat ? writer.format("tablelog").start("output") : writer.toTable("output");
+    try {
+      query.processAllAvailable();
+      runSql("CACHE TABLE output", "INSERT INTO input VALUES (4, 'a')");
+      query.processAllAvailable();
+    } finally {
+      query.stop();
+    }
+    assertOutput("1", "2", "3", "4");
+  }
+
   @Test
   void refusesContinuousTrigger() {
     Dataset<Row> rows = spark.readStream().format("rate").load().selectExpr("value AS id");
@@ -236,6 +254,78 @@ class StreamingTest extends StreamFixture {
     }
     assertThat(queryRows("SELECT id FROM by_column VERSION AS OF 2"))
         .containsExactlyInAnyOrder("4", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"min, false", "max, true", "min, true"})
+  void keepsSnapshotRowsAheadOfWatermarkOfAnotherSource(String policy, boolean hasOwnWatermark)
+      throws Exception {
+    spark.conf().set("spark.sql.streaming.multipleWatermarkPolicy", policy);
+    String create =
+        "CREATE TABLE %s PARTITIONED BY (id) AS SELECT id, timestamp_seconds(id * 86400) AS seen FROM range(%s)";
+    runSql(create.formatted("archive", "1, 5"), create.formatted("recent", "101, 105"));
+    var reader = spark.readStream().option("maxFilesPerTrigger", 1);
+    Dataset<Row> archive = reader.table("archive");
+    runStream(
+        reader
+            .table("recent")
+            .withWatermark("seen", "1 hour")
+            .union(hasOwnWatermark ? archive.withWatermark("seen", "1 hour") : archive)
+            .dropDuplicates("id", "seen"),
+        "events",
+        "checkpoint",
+        Map.of());
+    assertThat(queryRows("SELECT id FROM events")).hasSize(8);
+  }
+
+  @Test
+  void readsFileThatIsImportedAfterRename() throws Exception {
+    runSql("CREATE TABLE orders (amount INT, address STRUCT<zip: STRING>)");
+    Dataset<Row> orders = spark.readStream().table("orders").select("amount", "address.zip");
+    StreamingQuery query = createWriter(orders).toTable("copy");
+    try {
+      query.processAllAvailable();
+      String files = directory.resolve("files").toString();
+      spark
+          .sql("SELECT 200 AS cents, named_struct('code', '20095') AS address")
+          .write()
+          .parquet(files);
+      runSql(
+          "ALTER TABLE orders RENAME COLUMN amount TO cents",
+          "ALTER TABLE orders RENAME COLUMN address.zip TO code",
+          "CALL lake.system.import('orders', '%s')".formatted(files));
+      query.processAllAvailable();
+    } finally {
+      query.stop();
+    }
+    assertThat(queryRows("TABLE copy")).containsExactly("200,20095");
+    runStream(orders, "snapshot_copy", "second", Map.of());
+    assertThat(queryRows("TABLE snapshot_copy")).containsExactly("200,20095");
+  }
+
+  @Test
+  void failsWhenSinkColumnIsReplacedDuringMicroBatch() throws Exception {
+    SparkSession other = createSession();
+    registerHook(
+        () -> {
+          other.sql("ALTER TABLE output RENAME COLUMN id TO former_id");
+          other.sql("ALTER TABLE output ADD COLUMN id BIGINT");
+        });
+    Dataset<Row> rows = readInput().selectExpr("run_hook(id) AS id", "p");
+    assertThatThrownBy(() -> runStream(rows, "output", "checkpoint", Map.of()))
+        .hasMessageContaining("Field id of table output");
+    assertOutput();
+    runStream(rows, "output", "checkpoint", Map.of());
+    assertOutput("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ADD COLUMN tag STRING", "RENAME COLUMN p TO q", "SET TBLPROPERTIES ('a' = 'b')"})
+  void continuesAfterCompatibleChangeDuringMicroBatch(String change) throws Exception {
+    registerHook(runConcurrently("ALTER TABLE output " + change));
+    runStream(readInput().selectExpr("run_hook(id) AS id", "p"), "output", "checkpoint", Map.of());
+    assertOutput("1", "2", "3");
   }
 
   @ParameterizedTest

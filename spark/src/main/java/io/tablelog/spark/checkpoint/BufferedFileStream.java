@@ -15,6 +15,7 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
 
   private final Buffer buffer;
   private final Publisher publisher;
+  private final Runnable checkLargeFile;
   private boolean isTerminated;
 
   @FunctionalInterface
@@ -22,14 +23,19 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
     void publishFile(byte[] content) throws IOException;
   }
 
-  BufferedFileStream(Publisher publisher, Supplier<CancellableFSDataOutputStream> openLargeFile) {
-    this(publisher, new Buffer(openLargeFile));
+  /** {@code checkLargeFile} runs before a large file is published, and throws to cancel it. */
+  BufferedFileStream(
+      Publisher publisher,
+      Supplier<CancellableFSDataOutputStream> openLargeFile,
+      Runnable checkLargeFile) {
+    this(publisher, new Buffer(openLargeFile), checkLargeFile);
   }
 
-  private BufferedFileStream(Publisher publisher, Buffer buffer) {
+  private BufferedFileStream(Publisher publisher, Buffer buffer, Runnable checkLargeFile) {
     super(buffer);
     this.buffer = buffer;
     this.publisher = publisher;
+    this.checkLargeFile = checkLargeFile;
   }
 
   @Override
@@ -49,7 +55,12 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
     if (buffer.largeFile == null) {
       publisher.publishFile(buffer.memory.toByteArray());
     } else {
-      buffer.largeFile.close();
+      try {
+        checkLargeFile.run();
+        buffer.largeFile.close();
+      } finally {
+        buffer.largeFile.cancel();
+      }
     }
   }
 

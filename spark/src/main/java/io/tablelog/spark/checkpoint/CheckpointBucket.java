@@ -15,6 +15,7 @@ import io.tablelog.storage.ObjectKeys;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,10 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointBucket {
   private static final Duration RETRY_PERIOD = Duration.ofMinutes(2);
+
+  /** The errors with which a store refuses the condition of a PUT, as opposed to its sender. */
+  private static final Pattern UNSUPPORTED_CONDITION =
+      Pattern.compile("\\b(501|NotImplemented|InvalidArgument|InvalidRequest)\\b");
 
   /** What is known about the store's support for create-if-absent. */
   enum Support {
@@ -52,11 +58,17 @@ final class CheckpointBucket {
     return support;
   }
 
-  void recordMissingSupport(String reason) {
+  static boolean refusesCondition(StorageException failure) {
+    return !failure.isRetryable() && UNSUPPORTED_CONDITION.matcher(failure.getReason()).find();
+  }
+
+  private void recordMissingSupport(String reason) {
     support = Support.MISSING;
     LoggerFactory.getLogger(CheckpointBucket.class)
         .warn(
-            "Checkpoints in {} use Spark's slower file manager: {}", store.getLocation(""), reason);
+            "Checkpoints in {} use Spark's file manager, which is slower and does not fence a paused driver: {}",
+            store.getLocation(""),
+            reason);
   }
 
   boolean hasFile(Path path) {
@@ -114,12 +126,37 @@ final class CheckpointBucket {
     return true;
   }
 
+  /**
+   * Atomically replaces a file. {@code check} runs after the file is read, and the write fails and
+   * is repeated if the file changes afterwards, so a pause cannot outdate the check unnoticed.
+   */
+  void replaceFile(Path path, byte[] content, Runnable check) {
+    boolean isStored = false;
+    while (!isStored) {
+      Optional<StoredObject> current = awaitRequest(() -> store.getObject(getKey(path)));
+      check.run();
+      isStored =
+          current.isEmpty()
+              ? createFile(path, content)
+              : Arrays.equals(content, current.get().bytes())
+                  || awaitRequest(
+                      () -> store.replaceIfMatch(getKey(path), content, current.get().etag()));
+    }
+  }
+
   void deleteFile(Path path) {
     awaitRequest(() -> store.deleteObjects(List.of(getKey(path))));
   }
 
   private CreateResult sendCreate(Path path, byte[] content) {
-    return awaitRequest(() -> store.createIfAbsent(getKey(path), content));
+    try {
+      return awaitRequest(() -> store.createIfAbsent(getKey(path), content));
+    } catch (StorageException e) {
+      if (support == Support.UNKNOWN && refusesCondition(e)) {
+        recordMissingSupport(String.valueOf(e.getMessage()));
+      }
+      throw e;
+    }
   }
 
   private CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {

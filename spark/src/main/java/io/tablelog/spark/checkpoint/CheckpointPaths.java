@@ -10,7 +10,7 @@ final class CheckpointPaths {
       Pattern.compile(
           "/((offsets|commits|_spark_metadata|sources/\\d+)/\\d+(\\.compact)?"
               + "|\\d+(_[^/]+)?\\.(delta|snapshot|changelog|zip)(\\.crc)?"
-              + "|metadata|_metadata/schema|tablelog-sink)$");
+              + "|metadata|_metadata/schema|tablelog-sink|tablelog-foreach-batch)$");
 
   private CheckpointPaths() {}
 

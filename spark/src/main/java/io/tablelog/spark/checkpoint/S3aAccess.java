@@ -50,7 +50,10 @@ record S3aAccess(CheckpointBucket bucket, Supplier<CheckpointFileManager> sparkM
                           new Path(location), configuration))));
     } catch (IllegalArgumentException e) {
       LoggerFactory.getLogger(S3aAccess.class)
-          .warn("Checkpoints in {} use Spark's slower file manager: {}", location, e.getMessage());
+          .warn(
+              "Checkpoints in {} use Spark's file manager, which is slower and does not fence a paused driver: {}",
+              location,
+              e.getMessage());
       return Optional.empty();
     }
   }

@@ -1,6 +1,7 @@
 package io.tablelog.spark.checkpoint;
 
 import static io.tablelog.spark.checkpoint.BufferedFileStream.MAX_BUFFERED_BYTE_COUNT;
+import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -24,13 +25,14 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager;
+import org.apache.spark.sql.execution.streaming.checkpointing.FileContextBasedCheckpointFileManager;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes each checkpoint file on {@code s3a://} with one conditional PUT, where Spark's manager
  * writes a temporary file and renames it in about 25 requests. Spark's manager still serves other
- * schemes, stores without create-if-absent, large files, overwrites, and most operations on
- * directories. Both write the same files. Thread-safe.
+ * schemes, stores without create-if-absent, large files, and most operations on directories. Both
+ * write the same files. Thread-safe.
  */
 public final class StoreCheckpointFileManager implements CheckpointFileManager {
   private static final String CLASS_KEY = "spark.sql.streaming.checkpointFileManagerClass";
@@ -107,7 +109,9 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
     return routeCall(
         store ->
             new BufferedFileStream(
-                content -> publishFile(path, content, overwrites), openWithSpark),
+                content -> publishFile(path, content, overwrites),
+                openWithSpark,
+                () -> StateFiles.checkReplacement(store, path)),
         openWithSpark);
   }
 
@@ -120,14 +124,27 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
     Optional<Boolean> isStored =
         routeCall(store -> Optional.of(store.createFile(path, content)), Optional::empty);
     recentListings.invalidate(path.getParent());
-    if (isStored.isEmpty() || (overwrites && !isStored.get())) {
+    if (isStored.isEmpty()) {
       writeWithSpark(path, content, overwrites);
+    } else if (overwrites && !isStored.get()) {
+      replaceFile(requireNonNull(bucket), path, content);
     } else if (!isStored.get()) {
       throw new FileAlreadyExistsException(path.toString());
     } else if (fence != null && root.equals(path.getParent())) {
       long batchId = CheckpointPaths.parseBatchId(path);
       checkFence(current -> current.confirmEntry(batchId));
       nextEntries.put(root, new Path(root, Long.toString(batchId + 1)));
+    }
+  }
+
+  private void replaceFile(CheckpointBucket store, Path path, byte[] content) throws IOException {
+    try {
+      store.replaceFile(path, content, () -> StateFiles.checkReplacement(store, path));
+    } catch (StorageException e) {
+      if (!CheckpointBucket.refusesCondition(e)) {
+        throw e;
+      }
+      writeWithSpark(path, content, /* overwrites= */ true);
     }
   }
 
@@ -253,8 +270,8 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
   }
 
   /**
-   * Until a conditional write has succeeded, a permanent error may only mean that the store refuses
-   * this client's requests, so Spark's manager takes over.
+   * Spark's manager takes over only if the store lacks create-if-absent. Any other error fails the
+   * call, because that manager does not fence a paused driver.
    */
   private <T> T routeCall(Function<CheckpointBucket, T> bucketCall, Supplier<T> sparkCall) {
     if (bucket != null && usesBucket()) {
@@ -264,7 +281,17 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
         if (e.isRetryable() || bucket.getSupport() == Support.CONFIRMED) {
           throw e;
         }
-        bucket.recordMissingSupport(String.valueOf(e.getMessage()));
+        if (usesBucket()) {
+          throw new StorageException(
+              "%s. If only Hadoop's S3 client can access the checkpoint, set %s=%s"
+                  .formatted(
+                      e.getMessage(),
+                      CLASS_KEY,
+                      FileContextBasedCheckpointFileManager.class.getName()),
+              e.getReason(),
+              false,
+              e);
+        }
       }
     }
     return sparkCall.get();

@@ -30,6 +30,7 @@ final class FileProjection {
   private static final String ROW_INDEX_NAME = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME();
 
   private final TableDefinition definition;
+  private final TableDefinition importDefinition;
   private final MessageType fileSchema;
   private final boolean hasFieldIds;
   private final Configuration configuration;
@@ -37,10 +38,12 @@ final class FileProjection {
 
   FileProjection(
       TableDefinition definition,
+      TableDefinition importDefinition,
       MessageType fileSchema,
       boolean hasFieldIds,
       Configuration configuration) {
     this.definition = definition;
+    this.importDefinition = importDefinition;
     this.fileSchema = fileSchema;
     this.hasFieldIds = hasFieldIds;
     this.configuration = configuration;
@@ -135,7 +138,10 @@ final class FileProjection {
     int parentId = definition.getSchema().getParentId(field.id());
     return storedNames.stream()
         .filter(
-            name -> definition.findImportedFieldId(parentId, name).equals(Optional.of(field.id())))
+            name ->
+                importDefinition
+                    .findImportedFieldId(parentId, name)
+                    .equals(Optional.of(field.id())))
         .findFirst();
   }
 

@@ -49,11 +49,17 @@ public final class VectorizedFileReader {
   /**
    * What to read from each file.
    *
+   * @param importDefinition resolves the names in files without field ids. It is at least as new as
+   *     every file.
    * @param columns under their names in {@code definition}
    * @param filters row groups and pages that match none of their rows may be skipped
    */
   public record Request(
-      TableDefinition definition, StructType columns, List<Filter> filters, int batchRowCount)
+      TableDefinition definition,
+      TableDefinition importDefinition,
+      StructType columns,
+      List<Filter> filters,
+      int batchRowCount)
       implements Serializable {}
 
   /**
@@ -71,7 +77,12 @@ public final class VectorizedFileReader {
             inputFile, HadoopReadOptions.builder(configuration).build(), stream);
     MessageType fileSchema = footer.getFileMetaData().getSchema();
     FileProjection projection =
-        new FileProjection(request.definition(), fileSchema, file.hasFieldIds(), configuration);
+        new FileProjection(
+            request.definition(),
+            request.importDefinition(),
+            fileSchema,
+            file.hasFieldIds(),
+            configuration);
     configuration.setBoolean(SQLConf.CASE_SENSITIVE().key(), projection.isCaseSensitive());
     configuration.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
     configuration.set(

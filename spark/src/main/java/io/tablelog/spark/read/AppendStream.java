@@ -122,7 +122,7 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
     if (start.snapshotFileIndex == StreamOffset.COMPLETE) {
       snapshot = null;
       return Optional.of(
-          start.version >= head.getVersion() ? start : advanceInLog(start.version, budget));
+          start.version >= head.getVersion() ? start : advanceInLog(start, start.version, budget));
     }
     if (start.version != StreamOffset.UNSTARTED) {
       return Optional.of(advanceInSnapshot(start, budget));
@@ -134,7 +134,7 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
     if (afterVersion.isPresent()) {
       return afterVersion
           .filter(version -> version <= head.getVersion())
-          .map(version -> advanceInLog(version, budget));
+          .map(version -> advanceInLog(start, version, budget));
     }
     Integer orderFieldId = findWatermark().map(SourceWatermark::fieldId).orElse(null);
     return Optional.of(
@@ -150,12 +150,13 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
         incarnation,
         start.version,
         endIndex == initial.files().size() ? StreamOffset.COMPLETE : endIndex,
-        tableId,
+        keepsFirstFormat(start) ? null : tableId,
         start.orderFieldId,
         null);
   }
 
-  private StreamOffset advanceInLog(long afterVersion, MicroBatchBudget budget) {
+  private StreamOffset advanceInLog(
+      StreamOffset start, long afterVersion, MicroBatchBudget budget) {
     long endVersion = afterVersion;
     for (HistoryEntry entry : table.readHistory(afterVersion, head.getVersion())) {
       // The rows before a rejected commit are delivered first.
@@ -170,8 +171,18 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
       }
       endVersion = entry.version();
     }
-    return new StreamOffset(
-        incarnation, endVersion, StreamOffset.COMPLETE, tableId, null, afterVersion);
+    return keepsFirstFormat(start)
+        ? new StreamOffset(incarnation, endVersion, StreamOffset.COMPLETE, null, null, null)
+        : new StreamOffset(
+            incarnation, endVersion, StreamOffset.COMPLETE, tableId, null, afterVersion);
+  }
+
+  /**
+   * Returns whether the offset after {@code start} has only the fields that the first release
+   * parses. A stream of that release can return to it until its table is upgraded.
+   */
+  private boolean keepsFirstFormat(StreamOffset start) {
+    return start.tableId == null && head.getFormatVersion() == 1;
   }
 
   @Override
@@ -288,7 +299,8 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   }
 
   private FileReaderFactory createFileReaderFactory() {
-    return FileReaderFactory.createFactory(plannedVersion, getRelation().schema(), List.of());
+    return FileReaderFactory.createFactory(plannedVersion, getRelation().schema(), List.of())
+        .withImportedNames(head.getDefinition());
   }
 
   @Override

@@ -70,7 +70,22 @@ record FileReaderFactory(
         version.getFiles(),
         readSchema,
         readsPositions,
-        new VectorizedFileReader.Request(definition, storedColumns, storedFilters, batchRowCount));
+        new VectorizedFileReader.Request(
+            definition, definition, storedColumns, storedFilters, batchRowCount));
+  }
+
+  /** Returns a factory for files that were imported up to the version that has {@code newer}. */
+  FileReaderFactory withImportedNames(TableDefinition newer) {
+    return new FileReaderFactory(
+        table,
+        readSchema,
+        readsPositions,
+        new VectorizedFileReader.Request(
+            request.definition(),
+            newer,
+            request.columns(),
+            request.filters(),
+            request.batchRowCount()));
   }
 
   /**

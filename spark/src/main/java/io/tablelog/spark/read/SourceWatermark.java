@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.plans.logical.EventTimeWatermark;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.internal.SQLConf;
 import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -19,20 +20,29 @@ import scala.jdk.javaapi.CollectionConverters;
 record SourceWatermark(@Nullable Integer fieldId, long delayMicros) {
   static Optional<SourceWatermark> findWatermark(
       LogicalPlan query, LogicalPlan source, Schema schema) {
+    List<LogicalPlan> nodes =
+        StreamingQueries.listNodes(query).filter(EventTimeWatermark.class::isInstance).toList();
+    if (nodes.isEmpty()) {
+      return Optional.empty();
+    }
+    // Spark has one watermark for the query: the minimum or the maximum of those of its nodes.
+    boolean usesMinimum =
+        SQLConf.get()
+            .getConf(SQLConf.STREAMING_MULTIPLE_WATERMARK_POLICY())
+            .equalsIgnoreCase("min");
     List<SourceWatermark> watermarks =
-        StreamingQueries.listNodes(query)
-            .filter(node -> node instanceof EventTimeWatermark && node.exists(source::equals))
+        nodes.stream()
+            .filter(node -> !usesMinimum || node.exists(source::equals))
             .map(node -> of((EventTimeWatermark) node, source, schema))
             .distinct()
             .toList();
-    return watermarks.size() > 1
-        ? Optional.of(new SourceWatermark(null, 0))
-        : watermarks.stream().findFirst();
+    return Optional.of(watermarks.size() == 1 ? watermarks.get(0) : new SourceWatermark(null, 0));
   }
 
   private static SourceWatermark of(EventTimeWatermark node, LogicalPlan source, Schema schema) {
     // A union gives the attributes of its first branch to the rows of all branches.
-    boolean hasOneInput = node.collectLeaves().count(LogicalPlan::isStreaming) == 1;
+    boolean hasOneInput =
+        node.exists(source::equals) && node.collectLeaves().count(LogicalPlan::isStreaming) == 1;
     Integer fieldId =
         CollectionConverters.asJava(source.output()).stream()
             .filter(column -> hasOneInput && column.exprId().equals(node.eventTime().exprId()))

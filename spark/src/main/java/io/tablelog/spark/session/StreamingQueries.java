@@ -1,26 +1,71 @@
 package io.tablelog.spark.session;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
+import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the running streaming query, which Spark's connector interfaces do not expose. */
 public final class StreamingQueries {
   private StreamingQueries() {}
 
-  /** Returns the query that this thread plans or runs a micro-batch for, as in foreachBatch. */
+  /**
+   * Returns the query that this thread plans or runs a micro-batch for, as in foreachBatch. A pool
+   * thread has no query's local property, or that of the query that created it, so the session and
+   * the input of its statement take precedence.
+   */
   public static Optional<StreamExecution> findCurrentQuery() {
     SparkSession session = SparkSession.active();
-    return Optional.ofNullable(
-            session.sparkContext().getLocalProperty(StreamExecution.QUERY_ID_KEY()))
-        .map(
-            queryId ->
-                session.sharedState().activeStreamingQueries().get(UUID.fromString(queryId)));
+    Map<UUID, StreamExecution> queries = session.sharedState().activeStreamingQueries();
+    return queries.values().stream()
+        .filter(query -> session.equals(query.sparkSessionForStream()))
+        .findFirst()
+        .or(() -> listForeachBatchQueries().filter(StreamingQueries::suppliesInput).findFirst())
+        .or(
+            () ->
+                Optional.ofNullable(
+                        session.sparkContext().getLocalProperty(StreamExecution.QUERY_ID_KEY()))
+                    .map(queryId -> queries.get(UUID.fromString(queryId))));
+  }
+
+  /** Returns the application's queries that are running their foreachBatch function. */
+  public static Stream<StreamExecution> listForeachBatchQueries() {
+    return SparkSession.active().sharedState().activeStreamingQueries().values().stream()
+        .filter(query -> usesForeachBatch(query) && isRunningMicroBatch(query));
+  }
+
+  public static boolean usesForeachBatch(StreamExecution query) {
+    return query.sink() instanceof ForeachBatchSink;
+  }
+
+  private static boolean isRunningMicroBatch(StreamExecution query) {
+    var context = query.getLatestExecutionContext();
+    IncrementalExecution execution = context.executionPlan();
+    return query.isActive()
+        && execution != null
+        && execution.currentBatchId() == context.batchId()
+        && context.getDuration("addBatch").isEmpty();
+  }
+
+  /** Returns whether this thread's statement reads the current micro-batch of {@code query}. */
+  private static boolean suppliesInput(StreamExecution query) {
+    IncrementalExecution microBatch = query.lastExecution();
+    return microBatch != null
+        && DriverResources.getCurrent().findExecution().stream()
+            .flatMap(statement -> listNodes(statement.logical()))
+            .anyMatch(
+                node ->
+                    node instanceof LogicalRDD rows
+                        && rows.output().equals(microBatch.logical().output())
+                        && rows.rdd().equals(microBatch.toRdd()));
   }
 
   public static StreamExecution getCurrentQuery() {

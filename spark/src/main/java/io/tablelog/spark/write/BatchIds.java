@@ -60,35 +60,34 @@ public final class BatchIds {
 
   /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
   public static JobResult commitJob(Job job, Map<String, String> options) {
-    if (job instanceof TableJob change && findMicroBatch().isPresent()) {
-      // The job's own lookup lacks the checks of a micro-batch.
-      var unused = findDuplicate(change.getTable(), options, change.getOperation());
+    Optional<BatchId> batch = takeBatchId(options);
+    if (findMicroBatch().isPresent()) {
+      checkRetry(job, batch);
     }
     JobResult result =
-        callInterruptibly(
-            () -> takeBatchId(options).map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
+        callInterruptibly(() -> batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
     if (result.duplicate()) {
+      checkRetry(job, batch);
       StreamingQueries.advanceState();
     }
     CommitReports.storeCommit(new Committed(result.version(), result.duplicate(), result.undone()));
     return result;
   }
 
+  /** The job's own lookup lacks the checks of a micro-batch. */
+  private static void checkRetry(Job job, Optional<BatchId> batch) {
+    if (job instanceof TableJob change) {
+      ForeachBatchRetries.checkRetry(change.getTable(), batch, change.getOperation());
+    }
+  }
+
   /** Returns the original commit if a write with {@code options} is a rerun. Changes no setting. */
   public static Optional<Committed> findDuplicate(
       Table table, Map<String, String> options, String operation) {
     return callInterruptibly(
-        () -> findBatchId(options).flatMap(batch -> findDuplicate(table, batch, operation)));
-  }
-
-  private static Optional<Committed> findDuplicate(Table table, BatchId batch, String operation) {
-    Optional<MicroBatch> origin =
-        findMicroBatch().filter(running -> running.getSourceId().equals(batch.sourceId()));
-    return origin.isEmpty()
-        ? table.findDuplicate(batch, operation)
-        : table
-            .findBatch(batch)
-            .map(original -> origin.get().confirmDuplicate(table, original, operation));
+        () ->
+            findBatchId(options)
+                .flatMap(batch -> ForeachBatchRetries.findDuplicate(table, batch, operation)));
   }
 
   static Optional<BatchId> findBatchId(Map<String, String> options) {

@@ -6,6 +6,7 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.TableWrite;
 import io.tablelog.client.Transaction;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The driver's side of one commit: a blind append unless the write reads, removes or alters. */
 final class DriverCommit {
   private final TableVersion target;
+  private final String operation;
   private final ReadSet reads;
   private final @Nullable Replacement replacement;
   private final TableWrite write;
@@ -36,6 +38,7 @@ final class DriverCommit {
         "Cannot write to an earlier version of table %s",
         target.table().getName());
     this.target = target;
+    this.operation = operation;
     this.reads = reads;
     this.replacement = replacement;
 
@@ -58,6 +61,10 @@ final class DriverCommit {
     }
   }
 
+  void setDefinitionCheck(DefinitionCheck check) {
+    write.setDefinitionCheck(check);
+  }
+
   FileAllocator getFileAllocator() {
     return write.getFileAllocator();
   }
@@ -71,6 +78,9 @@ final class DriverCommit {
   Committed commitFiles(List<DataFile> files, Optional<BatchId> batch) {
     Committed committed = callInterruptibly(() -> sendCommit(files, batch));
     releaseLease();
+    if (committed.duplicate()) {
+      ForeachBatchRetries.checkRetry(target.table(), batch, operation);
+    }
     reads.recordCommit();
     CommitReports.reportCommit(target.table().getName(), committed);
     return committed;

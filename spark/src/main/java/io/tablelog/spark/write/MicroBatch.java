@@ -16,6 +16,8 @@ import java.util.UUID;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.spark.sql.connector.read.streaming.Offset;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.execution.streaming.runtime.StreamProgress;
+import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -41,28 +43,50 @@ record MicroBatch(
         query.getLatestExecutionContext().batchId() >= 0,
         "Streaming query %s is being restarted",
         query.id());
+    var context = query.getLatestExecutionContext();
+    return new MicroBatch(
+        query.id(),
+        context.batchId(),
+        getPlanningTime(invokeGetter(context, "offsetSeqMetadata")),
+        hashOffsets(query.availableOffsets()),
+        context.getDuration("walCommit").isEmpty());
+  }
+
+  /** Returns the micro-batch before the one that {@code query} is replaying. */
+  static MicroBatch getPredecessor(StreamExecution query) {
+    return new MicroBatch(
+        query.id(),
+        query.getLatestExecutionContext().batchId() - 1,
+        getPlanningTime(((Option<?>) query.lastExecution().prevOffsetSeqMetadata()).get()),
+        hashOffsets(query.committedOffsets()),
+        true);
+  }
+
+  private static String hashOffsets(StreamProgress progress) {
     String offsets =
-        CollectionConverters.asJava(query.availableOffsets().baseMap()).values().stream()
+        CollectionConverters.asJava(progress.baseMap()).values().stream()
             .map(Offset::json)
             .sorted()
             .collect(joining("\n"));
-    return new MicroBatch(
-        query.id(),
-        query.getLatestExecutionContext().batchId(),
-        getPlanningTime(query),
-        Hashing.murmur3_128().hashString(offsets, UTF_8).toString(),
-        query.getLatestExecutionContext().getDuration("walCommit").isEmpty());
+    return Hashing.murmur3_128().hashString(offsets, UTF_8).toString();
+  }
+
+  private static Instant getPlanningTime(Object metadata) {
+    return Instant.ofEpochMilli((Long) invokeGetter(metadata, "batchTimestampMs"));
   }
 
   /** Uses reflection, because the type of the metadata differs between Spark 4.1 and 4.2. */
-  private static Instant getPlanningTime(StreamExecution query) {
+  private static Object invokeGetter(Object receiver, String name) {
     try {
-      Object metadata =
-          MethodUtils.invokeMethod(query.getLatestExecutionContext(), "offsetSeqMetadata");
-      return Instant.ofEpochMilli((Long) MethodUtils.invokeMethod(metadata, "batchTimestampMs"));
+      return MethodUtils.invokeMethod(receiver, name);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Cannot read the timestamp of a micro-batch", e);
     }
+  }
+
+  /** Returns the writer id of a sink that has neither a requested id nor a fingerprint. */
+  String getDefaultWriterId() {
+    return "spark-" + queryId;
   }
 
   String getSourceId() {
@@ -87,7 +111,20 @@ record MicroBatch(
     // is from this micro-batch only if the micro-batch was planned before it.
     long version = original.version();
     Instant commitTime = table.readHistory(version - 1, version).iterator().next().timestamp();
-    return replayed && planningTime.isBefore(commitTime.plus(MAX_CLOCK_SKEW));
+    // Any batch job can have made a commit without a source id, so that case tolerates no skew.
+    return sourceId.isEmpty()
+        ? planningTime.isBefore(commitTime)
+        : replayed && mayPrecedeCommit(commitTime);
+  }
+
+  /** Like {@link #madeCommit}, for the sink, whose commits have a source id in every release. */
+  boolean madeSinkCommit(Table table, CommittedBatch original) {
+    return !original.batch().sourceId().isEmpty() && madeCommit(table, original);
+  }
+
+  /** Returns whether this micro-batch may have been planned before {@code commitTime}. */
+  boolean mayPrecedeCommit(Instant commitTime) {
+    return planningTime.isBefore(commitTime.plus(MAX_CLOCK_SKEW));
   }
 
   /** Returns whether the source id of {@code batch} names another query than this one. */
@@ -118,12 +155,15 @@ record MicroBatch(
 
   IllegalStateException createReuseError(Table table, CommittedBatch original) {
     return new IllegalStateException(
-        "Cannot write micro-batch %s: batch %s of writerId=%s was committed as version %s of table %s, and this query's checkpoint does not record it. The checkpoint is new or was rolled back, or two queries share the writer id. Use the checkpoint that wrote that version, or set a new writer id to write all input from here on, including any that the table has"
+        "Cannot write micro-batch %s: batch %s of writerId=%s was committed as version %s of table %s, and this query's checkpoint does not record it. The checkpoint is new or was rolled back, or two queries share the writer id. Use the checkpoint that wrote that version, or set a new writer id to write all input from here on, including any that the table has%s"
             .formatted(
                 epoch,
                 original.batch().batchNumber(),
                 original.batch().writerId(),
                 original.version(),
-                table.getName()));
+                table.getName(),
+                original.batch().sourceId().isEmpty()
+                    ? ". That commit has no source id; if this micro-batch made it in foreachBatch, set source-id to accept it as a duplicate"
+                    : ""));
   }
 }

@@ -1,13 +1,14 @@
 package io.tablelog.spark.write;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
-import io.tablelog.client.Snapshot;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
@@ -16,14 +17,13 @@ import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
 import io.tablelog.spark.read.ReadSet;
-import io.tablelog.spark.session.Interrupts;
+import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
@@ -72,12 +72,8 @@ final class MicroBatchWrite implements StreamingWrite {
   private final @Nullable Replacement replacement;
   private @Nullable StartedWrite started;
 
-  /** The head is read while the tasks run, so that its latency is not added to the micro-batch. */
   private record StartedWrite(
-      TableVersion target,
-      DriverCommit commit,
-      Optional<Committed> duplicate,
-      CompletableFuture<Snapshot> head) {}
+      TableVersion target, DriverCommit commit, Optional<Committed> duplicate) {}
 
   MicroBatchWrite(LogicalWriteInfo info, String operation, @Nullable Replacement replacement) {
     this.info = info;
@@ -118,11 +114,10 @@ final class MicroBatchWrite implements StreamingWrite {
                 WriteOptions.mergesSchema(info.options())
                     ? sink.mergeColumns(info.schema())
                     : sink.getTableVersion());
-    return new StartedWrite(
-        target,
-        new DriverCommit(target, operation, ReadSet.findReads(target), replacement),
-        duplicate,
-        table.getAsync().getSnapshot(Duration.ZERO));
+    DriverCommit commit =
+        new DriverCommit(target, operation, ReadSet.findReads(target), replacement);
+    commit.setDefinitionCheck(createDefinitionCheck(target.getSchema()));
+    return new StartedWrite(target, commit, duplicate);
   }
 
   @Override
@@ -133,6 +128,10 @@ final class MicroBatchWrite implements StreamingWrite {
   @Override
   public void commit(long epochId, WriterCommitMessage[] messages) {
     runInterruptibly(() -> run.recordCommit(finishWrite(requireNonNull(started), messages)));
+    // Spark invalidates at most the version of the table that the query started with.
+    List<String> nameParts = Splitter.on('.').limit(3).splitToList(query.sink().name());
+    CachedTables.refreshTable(
+        nameParts.get(0), Identifier.of(new String[] {nameParts.get(1)}, nameParts.get(2)));
   }
 
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {
@@ -141,15 +140,14 @@ final class MicroBatchWrite implements StreamingWrite {
       CommitReports.reportCommit(table.getName(), write.duplicate().get());
       return write.duplicate().get();
     }
-    checkWrittenColumns(
-        write.target().getSchema(),
-        Interrupts.awaitResult(write.head()).getDefinition().getSchema());
-    return write
-        .commit()
-        .commitFiles(PartitionedWrite.collectFiles(messages), Optional.of(run.getBatchId(query)));
+    BatchId batch = run.getBatchId(query);
+    if (FirstReleaseSinks.allowsRollback(query) && !info.options().containsKey("writer-id")) {
+      FirstReleaseSinks.fenceReplay(table, MicroBatch.of(query), batch.writerId());
+    }
+    return write.commit().commitFiles(PartitionedWrite.collectFiles(messages), Optional.of(batch));
   }
 
-  private void checkWrittenColumns(Schema planned, Schema current) {
+  private DefinitionCheck createDefinitionCheck(Schema planned) {
     List<Field> written =
         planned.getFields().stream()
             .filter(
@@ -157,12 +155,12 @@ final class MicroBatchWrite implements StreamingWrite {
                     Arrays.stream(info.schema().fieldNames())
                         .anyMatch(field.name()::equalsIgnoreCase))
             .toList();
-    Optional<Field> replaced = StreamSchemas.findReplacedField(new Schema(written), current);
-    checkState(
-        replaced.isEmpty(),
-        "Field %s of table %s was dropped or replaced while the stream was writing it; restart the query",
-        replaced.map(Field::name).orElse(""),
-        table.getName());
+    return current ->
+        StreamSchemas.findReplacedField(new Schema(written), current.getSchema())
+            .map(
+                replaced ->
+                    "Field %s of table %s was dropped or replaced while the stream was writing it; restart the query"
+                        .formatted(replaced.name(), table.getName()));
   }
 
   @Override

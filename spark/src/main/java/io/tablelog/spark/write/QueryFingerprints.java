@@ -4,84 +4,108 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
-import io.tablelog.spark.read.AppendStream;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import org.apache.spark.sql.catalyst.analysis.NamedRelation;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.ExpressionWithRandomSeed;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NonSQLExpression;
-import org.apache.spark.sql.catalyst.expressions.PlanExpression;
+import org.apache.spark.sql.catalyst.expressions.PrettyAttribute;
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
+import org.apache.spark.sql.catalyst.expressions.objects.Invoke;
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
-import org.apache.spark.sql.execution.streaming.runtime.FileStreamSource;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
-import org.apache.spark.sql.execution.streaming.runtime.StreamingExecutionRelation;
 import org.apache.spark.sql.streaming.OutputMode;
-import scala.jdk.javaapi.CollectionConverters;
+import org.apache.spark.sql.types.ObjectType;
+import scala.PartialFunction;
 
-/** Identifies streaming queries that write the same rows again when they get a new checkpoint. */
-final class QueryFingerprints {
-  private QueryFingerprints() {}
-
+/**
+ * Identifies streaming queries that write the same rows again when they get a new checkpoint.
+ * Tables store fingerprints in writer ids, so the text that is hashed for a query must not change.
+ *
+ * @param includesNameAndSeeds whether the query's name and its random seeds are hashed too
+ */
+record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
   /**
-   * Returns a hash of the query's name, sources and operators. It is empty unless equal hashes
-   * imply repeated rows: every source starts at a fixed position, and no user code hides what the
-   * query does.
+   * Returns a hash of the query's sources and operators, followed by the hash with its name and
+   * seeds, which existing writer ids may have, if that differs. The list is empty if a new
+   * checkpoint does not repeat the query's rows.
    */
-  static Optional<String> computeFingerprint(StreamExecution query) {
+  static List<String> computeFingerprints(StreamExecution query) {
     if (!query.outputMode().equals(OutputMode.Append())) {
-      return Optional.empty();
+      return List.of();
     }
+    return Stream.of(new QueryFingerprints(query, false), new QueryFingerprints(query, true))
+        .flatMap(form -> form.computeFingerprint().stream())
+        .distinct()
+        .toList();
+  }
+
+  private Optional<String> computeFingerprint() {
+    return describePlan(query.logicalPlan().children().head().canonicalized())
+        .map(plan -> (includesNameAndSeeds ? query.name() : "null") + "\n" + plan)
+        .map(text -> Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32));
+  }
+
+  private Optional<String> describePlan(LogicalPlan plan) {
     List<Optional<String>> nodes =
-        StreamingQueries.listNodes(query.logicalPlan().children().head().canonicalized())
-            .map(node -> node.children().isEmpty() ? describeSource(node) : describeOperator(node))
+        StreamingQueries.listNodes(plan)
+            .map(
+                node ->
+                    node.children().isEmpty()
+                        ? SourceDescriptions.describeSource(query, node)
+                        : Optional.of(describeOperator(node)))
             .toList();
-    if (nodes.stream().anyMatch(Optional::isEmpty)) {
-      return Optional.empty();
-    }
-    String text =
-        nodes.stream().map(Optional::orElseThrow).collect(joining("\n", query.name() + "\n", ""));
-    return Optional.of(Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32));
+    return nodes.stream().anyMatch(Optional::isEmpty)
+        ? Optional.empty()
+        : Optional.of(nodes.stream().map(Optional::orElseThrow).collect(joining("\n")));
   }
 
-  private static Optional<String> describeSource(LogicalPlan leaf) {
-    if (leaf instanceof StreamingExecutionRelation relation
-        && relation.source() instanceof FileStreamSource files) {
-      return Optional.of(files.toString());
-    }
-    if (leaf instanceof StreamingDataSourceV2ScanRelation scan) {
-      if (scan.stream() instanceof AppendStream table) {
-        return table.describeFixedStart();
-      }
-      Map<String, String> kafkaOptions = scan.relation().options();
-      return "earliest".equalsIgnoreCase(kafkaOptions.get("startingOffsets"))
-          ? Optional.of(new TreeMap<>(kafkaOptions).toString())
-          : Optional.empty();
-    }
-    return leaf instanceof NamedRelation table ? Optional.of(table.name()) : Optional.empty();
+  private String describeOperator(LogicalPlan node) {
+    return (node instanceof Join join ? join.joinType().sql() : node.nodeName())
+        + describeExpressions(Seqs.stream(node.expressions()));
   }
 
-  private static Optional<String> describeOperator(LogicalPlan node) {
-    if (node.expressions().exists(root -> root.exists(QueryFingerprints::isOpaque))) {
-      return Optional.empty();
-    }
+  private String describeExpressions(Stream<Expression> expressions) {
     // The first form omits items of long lists, and the second one omits the columns' ordinals.
-    return Optional.of(
-        CollectionConverters.asJava(node.expressions()).stream()
-            .map(expression -> expression + expression.sql())
-            .collect(
-                joining(
-                    ",", node instanceof Join join ? join.joinType().sql() : node.nodeName(), "")));
+    return expressions
+        .map(root -> root.transformDown(PartialFunction.fromFunction(this::normalizeExpression)))
+        .map(expression -> expression + expression.sql())
+        .collect(joining(","));
   }
 
-  private static boolean isOpaque(Expression expression) {
+  /** Replaces an expression whose text can differ between two runs of one program. */
+  private Expression normalizeExpression(Expression expression) {
+    return findStableName(expression)
+        .map(name -> name + "(" + describeExpressions(Seqs.stream(expression.children())) + ")")
+        .<Expression>map(text -> new PrettyAttribute(text, expression.dataType()))
+        .orElseGet(
+            () ->
+                !includesNameAndSeeds && expression instanceof ExpressionWithRandomSeed random
+                    ? random.withNewSeed(0)
+                    : expression);
+  }
+
+  private Optional<String> findStableName(Expression expression) {
+    if (expression instanceof UserDefinedExpression function) {
+      return Optional.of(function.name());
+    } else if (expression instanceof StaticInvoke call) {
+      return Optional.of(call.staticObject().getName() + "." + call.functionName());
+    } else if (expression instanceof Invoke call) {
+      return Optional.of(call.functionName());
+    } else if (expression instanceof SubqueryExpression subquery) {
+      return Optional.of(subquery.nodeName() + describePlan(subquery.plan()).orElse(""));
+    } else if (expression instanceof Literal && expression.dataType() instanceof ObjectType type) {
+      return Optional.of(type.cls().getName());
+    }
     return expression instanceof NonSQLExpression
-        || expression instanceof UserDefinedExpression
-        || expression instanceof PlanExpression;
+        ? Optional.of(expression.nodeName())
+        : Optional.empty();
   }
 }

@@ -9,6 +9,7 @@ import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -51,25 +52,49 @@ public final class SinkRun {
       return Optional.empty();
     }
     MicroBatch batch = MicroBatch.of(query);
-    Optional<SinkCheckpoint> stored = SinkCheckpoint.readFile(query);
-    SinkCheckpoint previous = stored.orElse(new SinkCheckpoint("spark-" + query.id(), 0));
-    SinkCheckpoint current = previous;
-    if (requestedId
-        .map(id -> !id.equals(previous.writerId()))
-        .orElse(stored.isEmpty() && batch.epoch() == 0)) {
-      Optional<Committed> duplicate = finishWriter(table, batch, previous.writerId());
+    Optional<SinkCheckpoint> stored = SinkCheckpoint.FILE.readContent(query);
+    List<SinkWriter> chain =
+        SinkWriter.loadChain(
+            table, stored.orElse(new SinkCheckpoint(batch.getDefaultWriterId(), 0)));
+    SinkWriter writer = selectWriter(chain, batch);
+    if (batch.replayed() && !writer.getId().equals(batch.getDefaultWriterId())) {
+      // After a rollback, the first release has ignored the stored writer id.
+      Optional<Committed> duplicate = findOwnCommit(table, batch, batch.getDefaultWriterId());
       if (duplicate.isPresent()) {
         return duplicate;
       }
-      String nextId =
-          requestedId.or(() -> deriveWriterId(query, table)).orElse(previous.writerId());
-      current = new SinkCheckpoint(nextId, batch.epoch());
     }
-    Optional<Committed> duplicate = resumeWriter(table, batch, current, operation);
-    if (!stored.equals(Optional.of(current))) {
-      current.writeFile(query);
+    boolean hasWriterId = stored.isPresent() || chain.size() > 1;
+    List<SinkWriter> formerWriters = List.of();
+    if (requestedId.isPresent()
+        ? !requestedId.get().equals(writer.getId())
+        : !hasWriterId && batch.epoch() == 0) {
+      Optional<Committed> duplicate = finishWriter(writer, batch);
+      if (duplicate.isPresent()) {
+        return duplicate;
+      }
+      checkState(
+          !hasWriterId || query.commitLog().get(batch.epoch()).isEmpty(),
+          "Another driver has completed micro-batch %s",
+          batch.epoch());
+      WriterChange change =
+          requestedId
+              .map(id -> new WriterChange(id, listFormerWriters(chain, batch, hasWriterId)))
+              .orElseGet(() -> GeneratedWriterIds.chooseWriter(query, table, batch));
+      formerWriters = change.formerWriters();
+      writer = SinkWriter.loadWriter(table, new SinkCheckpoint(change.writerId(), batch.epoch()));
     }
-    writerId = current.writerId();
+    Optional<Committed> duplicate = resumeWriter(writer, batch, operation);
+    if (!hasWriterId && batch.replayed() && writer.lastBatch().isEmpty()) {
+      FirstReleaseSinks.checkNoFormerWriter(query, table, batch);
+    }
+    for (SinkWriter formerWriter : formerWriters) {
+      formerWriter.commitFence(batch, writer.getId());
+    }
+    if (!stored.equals(Optional.of(writer.start()))) {
+      SinkCheckpoint.FILE.writeContent(query, writer.start(), /* overwrites= */ stored.isPresent());
+    }
+    writerId = writer.getId();
     return duplicate;
   }
 
@@ -94,23 +119,54 @@ public final class SinkRun {
     metrics = CommitReports.describeCommit(committed);
   }
 
+  /**
+   * Returns the writer of {@code batch}. The sink file lags behind a fence if a driver died or was
+   * paused before it wrote the file.
+   */
+  private static SinkWriter selectWriter(List<SinkWriter> chain, MicroBatch batch) {
+    SinkWriter writer = chain.get(0);
+    for (int index = 1; index < chain.size(); index++) {
+      SinkWriter fenced = chain.get(index - 1);
+      WriterFence fence = fenced.findFence().orElseThrow();
+      if (fence.microBatchId().equals(batch.getSourceId())
+          || (fenced.equals(writer) && fence.precedesMicroBatch(batch))) {
+        writer = chain.get(index);
+      }
+    }
+    return writer;
+  }
+
+  /** Returns the writer under which another driver of the query could still commit, if any. */
+  private static List<SinkWriter> listFormerWriters(
+      List<SinkWriter> chain, MicroBatch batch, boolean hasWriterId) {
+    boolean belongsToQuery =
+        chain.stream()
+            .flatMap(writer -> writer.lastBatch().stream())
+            .noneMatch(commit -> batch.namesOtherQuery(commit.batch()));
+    boolean usesTable = chain.size() > 1 || chain.get(0).getNextEpoch() >= batch.epoch();
+    return (hasWriterId || batch.replayed() || batch.epoch() > 0) && belongsToQuery && usesTable
+        ? List.of(chain.get(chain.size() - 1))
+        : List.of();
+  }
+
+  /** Returns the commit of {@code batch} under {@code writerId}, if it is in effect. */
+  private static Optional<Committed> findOwnCommit(Table table, MicroBatch batch, String writerId) {
+    return table
+        .findBatch(batch.getBatchId(writerId))
+        .filter(commit -> batch.madeSinkCommit(table, commit))
+        .filter(commit -> table.findUndoingRestore(commit.version()).isEmpty())
+        .map(commit -> new Committed(commit.version(), true));
+  }
+
   /** Returns the commit of {@code batch} under the query's former writer id, if it is in effect. */
-  private static Optional<Committed> finishWriter(Table table, MicroBatch batch, String formerId) {
-    if (batch.epoch() == 0 && !batch.replayed()) {
+  private static Optional<Committed> finishWriter(SinkWriter former, MicroBatch batch) {
+    if (former.lastBatch().isEmpty()) {
       return Optional.empty();
     }
-    Optional<CommittedBatch> original = table.findBatch(batch.getBatchId(formerId));
-    if (original.isEmpty()) {
-      return Optional.empty();
-    }
-    if (table.findUndoingRestore(original.get().version()).isEmpty()) {
-      return original
-          .filter(commit -> batch.madeCommit(table, commit))
-          .map(commit -> new Committed(commit.version(), true));
-    }
-    if (batch.epoch() > 0) {
+    Table table = former.table();
+    if (batch.epoch() > 0 && former.findUndoingRestore(batch.epoch()).isPresent()) {
       table
-          .findBatch(BatchId.of(formerId, batch.epoch() - 1))
+          .findBatch(BatchId.of(former.getId(), batch.epoch() - 1))
           .ifPresent(
               predecessor ->
                   checkState(
@@ -120,15 +176,26 @@ public final class SinkRun {
                       table.getName(),
                       predecessor.version()));
     }
-    return Optional.empty();
+    return findOwnCommit(table, batch, former.getId());
   }
 
   /** Checks that the writer's last commit is {@code batch} itself or its predecessor. */
   private static Optional<Committed> resumeWriter(
-      Table table, MicroBatch batch, SinkCheckpoint checkpoint, String operation) {
-    Optional<CommittedBatch> last = table.findLastBatch(checkpoint.writerId());
-    long nextEpoch =
-        last.map(commit -> commit.batch().batchNumber() + 1).orElse(checkpoint.firstEpoch());
+      SinkWriter writer, MicroBatch batch, String operation) {
+    Table table = writer.table();
+    Optional<WriterFence> fence = writer.findFence();
+    if (fence.isPresent()) {
+      throw new IllegalStateException(
+          "Cannot write micro-batch %s: writerId=%s was replaced by writerId=%s in version %s of table %s. Use the checkpoint and the writer id of that change, or set a new writer id to write all input from here on, including any that the table has"
+              .formatted(
+                  batch.epoch(),
+                  writer.getId(),
+                  fence.get().successor().writerId(),
+                  fence.get().commit().version(),
+                  table.getName()));
+    }
+    Optional<CommittedBatch> last = writer.lastBatch();
+    long nextEpoch = writer.getNextEpoch();
     if (last.isPresent() && nextEpoch == batch.epoch() + 1) {
       return Optional.of(batch.confirmDuplicate(table, last.get(), operation));
     }
@@ -143,34 +210,5 @@ public final class SinkRun {
         nextEpoch,
         batch.epoch() - 1);
     return Optional.empty();
-  }
-
-  /**
-   * Derives a new query's writer id from its fingerprint, so that the same query cannot add its
-   * rows a second time from another checkpoint. Once those rows are gone, it takes the next
-   * generation.
-   */
-  private static Optional<String> deriveWriterId(StreamExecution query, Table table) {
-    return QueryFingerprints.computeFingerprint(query)
-        .map(fingerprint -> findUnusedWriterId(table, "spark-" + fingerprint + "-"));
-  }
-
-  private static String findUnusedWriterId(Table table, String prefix) {
-    Optional<CommittedBatch> newest = Optional.empty();
-    for (int generation = 0; ; generation++) {
-      Optional<CommittedBatch> first = table.findBatch(BatchId.of(prefix + generation, 0));
-      if (first.isEmpty()) {
-        newest.ifPresent(
-            commit ->
-                checkState(
-                    table.getSnapshot().getRowCount() == 0
-                        || table.findUndoingRestore(commit.version()).isPresent(),
-                    "The same query has written to table %s from another checkpoint, starting in version %s, and would write its input again. Use that checkpoint, empty the table, or set a new writer-id to write the input again",
-                    table.getName(),
-                    commit.version()));
-        return prefix + generation;
-      }
-      newest = first;
-    }
   }
 }

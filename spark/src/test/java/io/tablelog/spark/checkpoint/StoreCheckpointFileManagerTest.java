@@ -144,6 +144,35 @@ class StoreCheckpointFileManagerTest {
     assertFenced(driver, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP 403 AccessDenied", "HTTP 400 ExpiredToken"})
+  void keepsFencingAfterADeniedFirstRequest(String reason) throws IOException {
+    CheckpointFileManager paused = startDriver();
+    create = (key, content) -> failedFuture(new StorageException(reason, false));
+    assertThatThrownBy(() -> writeEntry(paused, 0)).hasMessageContaining(reason);
+    create = memory::createIfAbsent;
+    writeEntry(paused, 0);
+    writeAndPurge(startDriver(), 1);
+
+    assertFenced(paused, 1);
+  }
+
+  @Test
+  void replacesAFileWithoutARename() throws IOException {
+    Path file = new Path(directory.toString(), "state/0/0/1.delta");
+    CheckpointFileManager manager = createManager(file.getParent());
+    for (int attempt = 1; attempt <= 2; attempt++) {
+      try (OutputStream output = manager.createAtomic(file, true)) {
+        output.write(attempt);
+      }
+    }
+
+    try (var input = manager.open(file)) {
+      assertThat(input.readAllBytes()).containsExactly(2);
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @Test
   void listsADirectoryThatWasCreatedBeforeDelegation() throws IOException {
     create = (key, content) -> failedFuture(new StorageException("501 NotImplemented", false));

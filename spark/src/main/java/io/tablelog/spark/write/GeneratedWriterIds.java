@@ -1,0 +1,101 @@
+package io.tablelog.spark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+
+/**
+ * Derives a new checkpoint's writer id from the query's fingerprint, so that the same query cannot
+ * add its rows a second time from another checkpoint. Once those rows are gone, the next checkpoint
+ * takes the next generation of that id.
+ */
+final class GeneratedWriterIds {
+  private GeneratedWriterIds() {}
+
+  /**
+   * Chooses the writer id for micro-batch 0 of {@code query}. Changes nothing.
+   *
+   * @throws IllegalStateException if the table may have rows of an earlier generation
+   */
+  static WriterChange chooseWriter(StreamExecution query, Table table, MicroBatch batch) {
+    List<String> fingerprints = QueryFingerprints.computeFingerprints(query);
+    if (fingerprints.isEmpty()) {
+      return new WriterChange(batch.getDefaultWriterId(), List.of());
+    }
+    List<CommittedBatch> firstBatches =
+        new ArrayList<>(listFirstBatches(table, fingerprints.get(0)));
+    SinkCheckpoint next =
+        new SinkCheckpoint(formatWriterId(fingerprints.get(0), firstBatches.size()), 0);
+    for (String fingerprint : Iterables.skip(fingerprints, 1)) {
+      firstBatches.addAll(listFirstBatches(table, fingerprint));
+    }
+    firstBatches.sort(Comparator.comparingLong(CommittedBatch::version).reversed());
+
+    List<SinkWriter> formerWriters = new ArrayList<>();
+    if (!firstBatches.isEmpty()) {
+      // Loaded before the check, so that the fence fails if the writer commits after the check.
+      List<SinkWriter> chain = loadChain(table, firstBatches.get(0));
+      SinkWriter newest = chain.get(chain.size() - 1);
+      if (firstBatches.get(0).batch().sourceId().startsWith(batch.getSourceId())) {
+        return new WriterChange(newest.getId(), List.of());
+      }
+      checkRowsRemoved(table, firstBatches);
+      formerWriters.add(newest);
+    }
+    if (!FirstReleaseSinks.allowsRollback(query)) {
+      return new WriterChange(next.writerId(), formerWriters);
+    }
+    // The generation then consists of one fence, which names the id that both releases use.
+    formerWriters.add(new SinkWriter(table, next, Optional.empty()));
+    return new WriterChange(batch.getDefaultWriterId(), formerWriters);
+  }
+
+  /** Checks the generations that began with {@code firstBatches}, from the newest to the oldest. */
+  private static void checkRowsRemoved(Table table, List<CommittedBatch> firstBatches) {
+    Snapshot head = table.getSnapshot();
+    if (head.getRowCount() == 0) {
+      return;
+    }
+    for (CommittedBatch first : firstBatches) {
+      checkState(
+          loadChain(table, first).stream().allMatch(SinkWriter::isUndone),
+          "The same query has written to table %s from another checkpoint, starting in version %s, and would write its input again. Use that checkpoint, empty the table, or set a new writer-id to write the input again. Queries that differ only in their names or in user-defined code also need their own writer-id",
+          table.getName(),
+          first.version());
+      OptionalLong restore = table.findUndoingRestore(first.version());
+      if (restore.isPresent()
+          && restore.getAsLong() >= head.getOldestRetainedVersion()
+          && table.getSnapshotAt(restore.getAsLong()).getRowCount() == 0) {
+        return;
+      }
+    }
+  }
+
+  private static List<SinkWriter> loadChain(Table table, CommittedBatch first) {
+    return SinkWriter.loadChain(table, new SinkCheckpoint(first.batch().writerId(), 0));
+  }
+
+  /** Returns batch 0 of each generation. */
+  private static List<CommittedBatch> listFirstBatches(Table table, String fingerprint) {
+    return Stream.iterate(0, generation -> generation + 1)
+        .map(generation -> table.findBatch(BatchId.of(formatWriterId(fingerprint, generation), 0)))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .toList();
+  }
+
+  private static String formatWriterId(String fingerprint, int generation) {
+    return "spark-" + fingerprint + "-" + generation;
+  }
+}

@@ -1,0 +1,84 @@
+package io.tablelog.spark.write;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.Table;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** The consecutive batches that a stream has committed under one writer id. */
+record SinkWriter(Table table, SinkCheckpoint start, Optional<CommittedBatch> lastBatch) {
+  static SinkWriter loadWriter(Table table, SinkCheckpoint start) {
+    return new SinkWriter(table, start, table.findLastBatch(start.writerId()));
+  }
+
+  /** Returns the writer of {@code start}, followed by the successors that the fences name. */
+  static List<SinkWriter> loadChain(Table table, SinkCheckpoint start) {
+    Map<String, SinkWriter> writersById = new LinkedHashMap<>();
+    Optional<SinkCheckpoint> next = Optional.of(start);
+    while (next.isPresent() && !writersById.containsKey(next.get().writerId())) {
+      SinkWriter writer = loadWriter(table, next.get());
+      writersById.put(writer.getId(), writer);
+      next = writer.findFence().map(WriterFence::successor);
+    }
+    return List.copyOf(writersById.values());
+  }
+
+  String getId() {
+    return start.writerId();
+  }
+
+  long getNextEpoch() {
+    return lastBatch.map(commit -> commit.batch().batchNumber() + 1).orElse(start.firstEpoch());
+  }
+
+  Optional<WriterFence> findFence() {
+    return lastBatch.flatMap(WriterFence::parseFence);
+  }
+
+  /** Ends this writer, or fails if it has committed since it was loaded. */
+  void commitFence(MicroBatch batch, String successorId) {
+    if (!getId().equals(successorId)) {
+      WriterFence.commitFence(table, BatchId.of(getId(), getNextEpoch()), batch, successorId);
+    }
+  }
+
+  /** Returns whether restores have undone all micro-batches of this writer. */
+  boolean isUndone() {
+    long endEpoch = getNextEpoch() - (findFence().isPresent() ? 1 : 0);
+    while (endEpoch > start.firstEpoch()) {
+      OptionalLong restore = findUndoingRestore(endEpoch - 1);
+      if (restore.isEmpty()) {
+        return false;
+      }
+      endEpoch = findFirstUndoneEpoch(restore, endEpoch - 1);
+    }
+    return true;
+  }
+
+  /** Uses a binary search, because one restore undoes a contiguous range of versions. */
+  private long findFirstUndoneEpoch(OptionalLong restore, long undoneEpoch) {
+    long low = start.firstEpoch();
+    long high = undoneEpoch;
+    while (low < high) {
+      long middle = low + (high - low) / 2;
+      if (findUndoingRestore(middle).equals(restore)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return high;
+  }
+
+  /** Returns empty if micro-batch {@code epoch} is in effect or was never committed. */
+  OptionalLong findUndoingRestore(long epoch) {
+    return table
+        .findBatch(BatchId.of(getId(), epoch))
+        .map(commit -> table.findUndoingRestore(commit.version()))
+        .orElse(OptionalLong.empty());
+  }
+}

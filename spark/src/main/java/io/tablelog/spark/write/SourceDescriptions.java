@@ -1,0 +1,98 @@
+package io.tablelog.spark.write;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.read.AppendStream;
+import io.tablelog.spark.session.StreamingQueries;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.spark.sql.catalyst.analysis.NamedRelation;
+import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Range;
+import org.apache.spark.sql.connector.read.streaming.SparkDataStream;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.streaming.runtime.FileStreamSource;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.execution.streaming.runtime.StreamingExecutionRelation;
+import org.apache.spark.sql.execution.streaming.runtime.StreamingRelation;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Describes the leaves of a streaming query's plan for {@link QueryFingerprints}. */
+final class SourceDescriptions {
+  /** The package of the rate, socket and memory sources, which have no stored input. */
+  private static final String GENERATOR_PACKAGE = "org.apache.spark.sql.execution.streaming.";
+
+  private static final String KAFKA_PACKAGE = "org.apache.spark.sql.kafka010.";
+
+  private SourceDescriptions() {}
+
+  /** Returns empty for a stream that a new checkpoint does not read again. */
+  static Optional<String> describeSource(StreamExecution query, LogicalPlan leaf) {
+    if (leaf instanceof StreamingExecutionRelation relation) {
+      return relation.source() instanceof FileStreamSource
+              || listV1Options(query).stream()
+                  .allMatch(options -> repeatsInput(relation.source(), options))
+          ? Optional.of(relation.source().toString())
+          : Optional.empty();
+    }
+    if (leaf instanceof StreamingDataSourceV2ScanRelation scan) {
+      if (scan.stream() instanceof AppendStream table) {
+        return table.describeFixedStart();
+      }
+      Map<String, String> options = scan.relation().options();
+      if ("earliest".equalsIgnoreCase(options.get("startingOffsets"))) {
+        return Optional.of(new TreeMap<>(options).toString());
+      }
+      return repeatsInput(scan.stream(), options)
+          ? Optional.of(scan.relation().table().name() + new TreeMap<>(options))
+          : Optional.empty();
+    }
+    return Optional.of(describeStaticInput(leaf));
+  }
+
+  /** A source of Spark's first connector API does not expose its own options. */
+  private static List<CaseInsensitiveStringMap> listV1Options(StreamExecution query) {
+    return StreamingQueries.listNodes(query.analyzedPlan())
+        .filter(StreamingRelation.class::isInstance)
+        .map(node -> CollectionConverters.asJava(((StreamingRelation) node).dataSource().options()))
+        .map(CaseInsensitiveStringMap::new)
+        .toList();
+  }
+
+  /** Assumes a fixed start for an unknown source, because the opposite could repeat rows. */
+  private static boolean repeatsInput(SparkDataStream stream, Map<String, String> options) {
+    String className = stream.getClass().getName();
+    List<String> startValues =
+        options.keySet().stream().filter(key -> key.contains("start")).map(options::get).toList();
+    return !className.startsWith(GENERATOR_PACKAGE)
+        && !(className.startsWith(KAFKA_PACKAGE) && startValues.isEmpty())
+        && startValues.stream().noneMatch("latest"::equalsIgnoreCase);
+  }
+
+  private static String describeStaticInput(LogicalPlan leaf) {
+    if (leaf instanceof NamedRelation table) {
+      return table.name();
+    } else if (leaf instanceof HiveTableRelation table) {
+      return table.tableMeta().qualifiedName();
+    } else if (leaf instanceof LogicalRelation relation
+        && relation.relation() instanceof HadoopFsRelation files) {
+      return files.location().rootPaths().mkString(",");
+    } else if (leaf instanceof Range range) {
+      return "range" + List.of(range.start(), range.end(), range.step());
+    } else if (leaf instanceof LocalRelation values) {
+      return Seqs.stream(values.data())
+          .map(row -> row.toSeq(values.schema()).mkString(","))
+          .sorted()
+          .collect(joining(";"));
+    }
+    return leaf.nodeName();
+  }
+}

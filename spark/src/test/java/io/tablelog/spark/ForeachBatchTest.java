@@ -1,0 +1,108 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.BatchId;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The batch ids of foreachBatch, on other threads and beside batch jobs with the same ids. */
+class ForeachBatchTest extends StreamFixture {
+  /** How a write on another thread gets the rows of its micro-batch. */
+  enum RowSource {
+    MICRO_BATCH,
+    VIEW_IN_OUTER_SESSION,
+    COLLECTED_ROWS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void tiesWriteOnAnotherThreadToItsCheckpoint(RowSource source) throws Exception {
+    runQuery(readInput(), appendOnAnotherThread(source));
+    deleteFromCheckpoint("commits/0");
+    runQuery(readInput(), appendOnAnotherThread(source));
+    deleteCheckpoint();
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    assertEveryRunRefused(readInput(), appendOnAnotherThread(source));
+    assertOutput("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MICRO_BATCH", "VIEW_IN_OUTER_SESSION"})
+  void rebuildsStateWhenAnotherThreadSkipsDuplicate(RowSource source) throws Exception {
+    runQuery(readInput().dropDuplicates(), appendOnAnotherThread(source));
+    deleteFromCheckpoint("commits/0", "state/0/0/1.delta", "state/0/1/1.delta");
+    runSql("INSERT INTO input VALUES (1, 'a'), (4, 'a')");
+    runQuery(readInput().dropDuplicates(), appendOnAnotherThread(source));
+    assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
+  void refusesBatchIdOfEarlierJobAfterFailedFirstAttempt() {
+    commitBatchJob();
+    assertThatThrownBy(() -> runQuery(readInput(), (rows, epoch) -> rows.col("absent")))
+        .hasStackTraceContaining("absent");
+    assertEveryRunRefused(readInput(), ForeachBatchTest::appendRows);
+  }
+
+  @Test
+  void refusesBatchIdThatAJobCommitsDuringTheWrite() {
+    registerHook(this::commitBatchJob);
+    assertEveryRunRefused(
+        readInput().selectExpr("run_hook(id) AS id", "p"), ForeachBatchTest::appendRows);
+  }
+
+  private void commitBatchJob() {
+    catalog.loadTable("output").commitFiles(List.of(), BatchId.of("loader", 0));
+  }
+
+  private void assertEveryRunRefused(
+      Dataset<Row> input, VoidFunction2<Dataset<Row>, Long> function) {
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> runQuery(input, function))
+          .hasStackTraceContaining("Cannot write micro-batch 0");
+    }
+  }
+
+  private VoidFunction2<Dataset<Row>, Long> appendOnAnotherThread(RowSource source) {
+    return (rows, epoch) -> {
+      Dataset<Row> input =
+          switch (source) {
+            case MICRO_BATCH -> rows;
+            case VIEW_IN_OUTER_SESSION -> {
+              rows.createOrReplaceGlobalTempView("micro_batch");
+              yield spark.table("global_temp.micro_batch");
+            }
+            case COLLECTED_ROWS -> spark.createDataFrame(rows.collectAsList(), rows.schema());
+          };
+      FutureTask<Boolean> write =
+          new FutureTask<>(
+              () -> {
+                appendRows(input, epoch);
+                return true;
+              });
+      new Thread(null, write, "writer", 0, /* inheritInheritableThreadLocals= */ false).start();
+      write.get();
+    };
+  }
+
+  private static void appendRows(Dataset<Row> rows, long epoch) throws Exception {
+    rows.writeTo("output").option("writer-id", "loader").option("batch-number", epoch).append();
+  }
+
+  private void runQuery(Dataset<Row> input, VoidFunction2<Dataset<Row>, Long> function)
+      throws Exception {
+    createWriter(input)
+        .foreachBatch(function)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+}

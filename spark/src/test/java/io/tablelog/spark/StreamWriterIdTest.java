@@ -1,0 +1,172 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Generated writer ids, which identify a query across checkpoints, and changes of a writer id. */
+class StreamWriterIdTest extends StreamFixture {
+  private static final String RERUN_ERROR = "from another checkpoint";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "concat(to_json(struct(id, p)), base64(binary(p)), url_encode(p), parse_url(p, 'HOST'))",
+        "concat(uuid(), rand(), randn(), string(shuffle(array(id))), randstr(3), uniform(1, 9))",
+        "concat(string(transform(array(id), x -> x + 1)), nullif(p, 'a'), id BETWEEN 1 AND 2)",
+        "run_hook(id)",
+        "(SELECT max(id) FROM range(10))"
+      })
+  void refusesNewCheckpointWithAnyExpression(String expression) throws Exception {
+    registerHook(() -> {});
+    assertRerunRefused(() -> readInput().selectExpr("id", "string(" + expression + ") AS p"));
+  }
+
+  @Test
+  void refusesNewCheckpointWithTypedFunctions() throws Exception {
+    assertRerunRefused(
+        () ->
+            readInput()
+                .filter((FilterFunction<Row>) row -> true)
+                .map((MapFunction<Row, Row>) row -> row, Encoders.row(readInput().schema())));
+  }
+
+  @Test
+  void refusesNewCheckpointWithStaticInputs() throws Exception {
+    String files = directory.resolve("files").toString();
+    spark.range(5).write().parquet(files);
+    assertRerunRefused(
+        () ->
+            readInput()
+                .join(spark.read().parquet(files), "id")
+                .join(spark.sql("VALUES (1L), (2L), (3L) AS ids(id)"), "id"));
+  }
+
+  @Test
+  void refusesNewCheckpointWithCommonTableExpression() throws Exception {
+    readInput().createTempView("appends");
+    assertRerunRefused(() -> spark.sql("WITH copy AS (TABLE appends) SELECT * FROM copy"));
+  }
+
+  private void assertRerunRefused(Supplier<Dataset<Row>> defineQuery) throws Exception {
+    runStream(defineQuery.get(), "output", "first", Map.of());
+    assertThatThrownBy(() -> runStream(defineQuery.get(), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void refusesNewCheckpointWithAnotherQueryName() throws Exception {
+    runStream(readInput(), "output", "first", Map.of("queryName", "first"));
+    assertThatThrownBy(
+            () -> runStream(readInput(), "output", "second", Map.of("queryName", "second")))
+        .hasMessageContaining(RERUN_ERROR);
+  }
+
+  @Test
+  void distinguishesQueriesByFunctionsArgumentsAndSubqueries() throws Exception {
+    registerHook(() -> {});
+    List<String> expressions =
+        List.of(
+            "url_encode(p)",
+            "url_decode(p)",
+            "run_hook(id)",
+            "run_hook(id + 1)",
+            "(SELECT max(id) FROM range(3))",
+            "(SELECT max(id) FROM range(4))");
+    for (int index = 0; index < expressions.size(); index++) {
+      Dataset<Row> rows =
+          readInput().selectExpr("id", "string(" + expressions.get(index) + ") AS p");
+      runStream(rows, "output", "checkpoint" + index, Map.of());
+    }
+    assertThat(queryRows("TABLE output")).hasSize(3 * expressions.size());
+  }
+
+  @Test
+  void refusesNewCheckpointAfterRestoreToRowsOfEarlierCheckpoint() throws Exception {
+    copyInput("first");
+    runSql("TRUNCATE TABLE output");
+    copyInput("second");
+    catalog.loadTable("output").restoreVersion(2);
+    assertThatThrownBy(() -> copyInput("third")).hasMessageContaining(RERUN_ERROR);
+
+    catalog.loadTable("output").restoreVersion(3);
+    runSql("INSERT INTO output VALUES (9, 'a')");
+    copyInput("third");
+    assertOutput("1", "2", "3", "9");
+  }
+
+  @Test
+  void refusesNewCheckpointIfRestoresLeftAnyMicroBatch() throws Exception {
+    copyInput("first");
+    catalog.loadTable("output").restoreVersion(1);
+    for (int id = 4; id <= 6; id++) {
+      runSql("INSERT INTO input VALUES (%s, 'a')".formatted(id));
+      copyInput("first");
+    }
+    catalog.loadTable("output").restoreVersion(4);
+    assertThatThrownBy(() -> copyInput("second")).hasMessageContaining(RERUN_ERROR);
+    assertOutput("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRollbackAcrossChangeOfWriterId(boolean hasExplicitId) throws Exception {
+    Map<String, String> options = hasExplicitId ? Map.of("writer-id", "first") : Map.of();
+    runStream(readInput(), "output", "checkpoint", options);
+    FileUtils.copyDirectory(
+        directory.resolve("checkpoint").toFile(), directory.resolve("backup").toFile());
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    runStream(readInput(), "output", "checkpoint", Map.of("writer-id", "second"));
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> runStream(readInput(), "output", "backup", options))
+          .hasMessageContainingAll("Cannot write micro-batch 1", "writerId=second");
+    }
+    assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
+  void continuesAfterPausedDriverStoredFormerWriterId() throws Exception {
+    copyInput("checkpoint");
+    Path sinkFile = directory.resolve("checkpoint/tablelog-sink");
+    byte[] formerContent = Files.readAllBytes(sinkFile);
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    runStream(readInput(), "output", "checkpoint", Map.of("writer-id", "second"));
+    deleteFromCheckpoint("tablelog-sink");
+    Files.write(sinkFile, formerContent);
+    runSql("INSERT INTO input VALUES (5, 'a')");
+    copyInput("checkpoint");
+    assertOutput("1", "2", "3", "4", "5");
+    assertThat(sinkFile).content().contains("second");
+  }
+
+  @Test
+  void generatesTheSameWriterIdInEveryAttemptOfTheFirstMicroBatch() throws Exception {
+    Dataset<Row> noRows = readInput().where("id >= 10");
+    runStream(noRows, "output", "checkpoint", Map.of());
+    Path sinkFile = directory.resolve("checkpoint/tablelog-sink");
+    String expectedContent = Files.readString(sinkFile);
+    // A driver that was paused at the start of micro-batch 0 has seen neither file.
+    deleteFromCheckpoint("tablelog-sink", "commits/0");
+    runStream(noRows, "output", "checkpoint", Map.of());
+    assertThat(sinkFile).hasContent(expectedContent);
+  }
+
+  private void copyInput(String checkpoint) throws Exception {
+    runStream(readInput(), "output", checkpoint, Map.of());
+  }
+}
