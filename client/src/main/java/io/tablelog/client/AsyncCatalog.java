@@ -13,6 +13,7 @@ import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.routing.ServerRouter;
@@ -20,6 +21,8 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
@@ -157,8 +160,26 @@ public final class AsyncCatalog {
                       if (head.getLogSequence() == 0) {
                         throw createNotFoundException(name);
                       }
+                      if (!options.dryRun()) {
+                        requireAdminRight(name, head);
+                      }
                       return Cleaner.runPass(engine, service, name, scheduler, options);
                     }));
+  }
+
+  /** Writes a checkpoint of the table of {@code engine}, which commits it directly. */
+  CompletableFuture<Boolean> writeCheckpoint(TableEngine engine) {
+    return readHead(createService(scheduler), engine.getName())
+        .thenAccept(head -> requireAdminRight(engine.getName(), head))
+        .thenCompose(unused -> engine.writeCheckpoint());
+  }
+
+  /** Guards the work that changes the store without a request that a server could deny. */
+  private static void requireAdminRight(String name, ReadResponse head) {
+    if (head.hasCallerRights()) {
+      Caller.fromProto(head.getCallerRights(), TokenPrincipals.getDefaultInstance())
+          .checkRight(name, Right.ADMIN);
+    }
   }
 
   CompletableFuture<Boolean> upgradeDroppedTable(String name) {

@@ -129,7 +129,8 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Append> beginAppend() {
-    return beginBlindCommit("append").thenApply(commit -> new Append(session, commit));
+    return Futures.releaseIfAbandoned(
+        beginBlindCommit("append").thenApply(commit -> new Append(session, commit)), Append::close);
   }
 
   public CompletableFuture<AsyncTransaction> beginTransaction() {
@@ -216,9 +217,11 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<DurableLease> openLease(Duration timeout) {
-    return Failures.callTranslated(
-            () -> leases.openLease(session.getLeaseTarget(), HeldLease.Kind.DURABLE, timeout))
-        .thenApply(lease -> new DurableLease(lease, session.getScheduler()));
+    return Futures.releaseIfAbandoned(
+        Failures.callTranslated(
+                () -> leases.openLease(session.getLeaseTarget(), HeldLease.Kind.DURABLE, timeout))
+            .thenApply(lease -> new DurableLease(lease, session.getScheduler())),
+        DurableLease::close);
   }
 
   public CompletableFuture<Void> renewLease(long leaseId) {
@@ -327,19 +330,25 @@ public final class AsyncTable {
 
   private CompletableFuture<AsyncTransaction> openTransaction(
       Duration leaseTimeout, Function<HeldLease, CompletableFuture<Snapshot>> readSnapshot) {
-    return catalog
-        .openTransactionLease(session.getLeaseTarget(), leaseTimeout)
-        .thenCompose(
-            lease ->
-                readSnapshot
-                    .apply(lease)
-                    .thenApply(snapshot -> new AsyncTransaction(session, lease, snapshot))
-                    .whenComplete(
-                        (transaction, failure) -> {
-                          if (failure != null) {
-                            var unused = lease.endLease();
-                          }
-                        }));
+    CompletableFuture<AsyncTransaction> opened =
+        catalog
+            .openTransactionLease(session.getLeaseTarget(), leaseTimeout)
+            .thenCompose(
+                lease ->
+                    readSnapshot
+                        .apply(lease)
+                        .thenApply(snapshot -> new AsyncTransaction(session, lease, snapshot))
+                        .whenComplete(
+                            (transaction, failure) -> {
+                              if (failure != null) {
+                                var unused = lease.endLease();
+                              }
+                            }));
+    return Futures.releaseIfAbandoned(opened, AsyncTable::abandonTransaction);
+  }
+
+  static void abandonTransaction(AsyncTransaction transaction) {
+    var unused = transaction.close();
   }
 
   private CompletableFuture<Committed> commitExistingFiles(

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,18 @@ final class Blocking {
       return awaitResult(plan);
     } finally {
       plan.cancel(false);
+    }
+  }
+
+  /**
+   * Like {@link #awaitResult}, but passes a result that an interrupt abandons to {@code release}.
+   */
+  static <T> T awaitResource(CompletableFuture<T> future, Consumer<T> release) {
+    try {
+      return awaitResult(future);
+    } catch (TablelogException failure) {
+      var unused = future.thenAccept(release);
+      throw failure;
     }
   }
 

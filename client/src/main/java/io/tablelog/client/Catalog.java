@@ -68,7 +68,8 @@ public final class Catalog implements AutoCloseable {
    * @throws IllegalArgumentException if the table's location holds other objects
    */
   public TableCreation beginCreate(String name, TableDefinition definition) {
-    return Blocking.awaitResult(catalog.beginCreate(name, definition));
+    return Blocking.awaitResource(
+        catalog.beginCreate(name, definition), TableCreator::abandonCreation);
   }
 
   /**
@@ -77,12 +78,14 @@ public final class Catalog implements AutoCloseable {
    * @throws TableNotFoundException if there is no such table
    */
   public TableCreation beginReplace(String name, TableDefinition definition) {
-    return Blocking.awaitResult(catalog.beginReplace(name, definition));
+    return Blocking.awaitResource(
+        catalog.beginReplace(name, definition), TableCreator::abandonCreation);
   }
 
   /** Begins as {@link #beginReplace} if the table exists, and otherwise as {@link #beginCreate}. */
   public TableCreation beginCreateOrReplace(String name, TableDefinition definition) {
-    return Blocking.awaitResult(catalog.beginCreateOrReplace(name, definition));
+    return Blocking.awaitResource(
+        catalog.beginCreateOrReplace(name, definition), TableCreator::abandonCreation);
   }
 
   /**
@@ -183,6 +186,10 @@ public final class Catalog implements AutoCloseable {
 
   TableEngine getEngine(String name) {
     return engines.getPool().getEngine(name);
+  }
+
+  boolean writeCheckpoint(String name) {
+    return Blocking.awaitResult(catalog.writeCheckpoint(getEngine(name)));
   }
 
   Verification verifyTable(String name) {

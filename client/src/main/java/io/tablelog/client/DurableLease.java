@@ -7,7 +7,7 @@ import io.tablelog.core.runtime.Scheduler;
  * A lease whose files survive the process, for a job that cannot write them again. Commit them with
  * {@link Table#commitFiles}, from any process. The lease is renewed in the background until {@link
  * #close}, and by each commit of its files. It stays open until {@link Table#releaseLease}, or
- * until it has not been renewed for its timeout.
+ * until it has not been renewed for 1.5 times its timeout.
  */
 public final class DurableLease implements AutoCloseable {
   private final HeldLease lease;

@@ -52,7 +52,9 @@ final class FallbackService implements TableService {
           // This process may lack a storage permission that the servers have, and then waits for
           // them.
           return Futures.recoverFailure(
-              engines.sendRequest(request.editCommit(known::authorizeRequest), context),
+              engines
+                  .sendRequest(request.editCommit(known::authorizeRequest), context)
+                  .thenApply(response -> addRights(response, known)),
               ServiceException.class,
               failure ->
                   failedFuture(
@@ -60,6 +62,14 @@ final class FallbackService implements TableService {
                           ? failure.withCode(ServiceException.Code.STORAGE_UNAVAILABLE)
                           : failure));
         });
+  }
+
+  /** Reports the rights in the description of a table, as a server does. */
+  @SuppressWarnings("unchecked") // R is ReadResponse, which is final.
+  private static <R> R addRights(R response, Caller known) {
+    return response instanceof ReadResponse read
+        ? (R) read.toBuilder().setCallerRights(known.toProto()).build()
+        : response;
   }
 
   private void recordRights(ReadResponse response) {

@@ -328,16 +328,22 @@ final class PendingCommit {
     if (!committed.duplicate()) {
       if (change.getTransactionLeaseId() != 0) {
         lease.recordClosure();
-      } else if (change.getAdded().getFileCount() > 0) {
+      } else if (addsOwnFile(change)) {
         lease.recordRenewal(sentNanos);
       }
     }
     var unused = close();
   }
 
+  /** The log renews only the leases whose uploads an entry consumes. */
+  private synchronized boolean addsOwnFile(DataChange change) {
+    return change.getAdded().getFileCount() > foreignAdditions.size();
+  }
+
   private void recordFailure(SentRequest attempt, Throwable failure) {
     if (failure instanceof LeaseClosedException || failure instanceof TableDroppedException) {
-      lease.recordClosure();
+      // The refusal may concern another lease, so this one is renewed for its remaining users.
+      lease.retireLease();
     }
     if (failure instanceof CommitRefusedException || failure instanceof IllegalArgumentException) {
       forgetRequest(attempt);

@@ -140,7 +140,7 @@ public final class Table {
 
   /** Begins a blind append. Does no I/O while the handle's lease is open. */
   public Append beginAppend() {
-    return Blocking.awaitResult(beginAppendAsync());
+    return Blocking.awaitResource(beginAppendAsync(), Append::close);
   }
 
   /** The non-blocking form of {@link #beginAppend}. */
@@ -150,12 +150,15 @@ public final class Table {
 
   /** Begins a transaction that reads the head. */
   public Transaction beginTransaction() {
-    return new Transaction(Blocking.awaitResult(table.beginTransaction()));
+    return new Transaction(
+        Blocking.awaitResource(table.beginTransaction(), AsyncTable::abandonTransaction));
   }
 
   /** Begins a transaction that reads the head, with another lease timeout than the catalog's. */
   public Transaction beginTransaction(Duration leaseTimeout) {
-    return new Transaction(Blocking.awaitResult(table.beginTransaction(leaseTimeout)));
+    return new Transaction(
+        Blocking.awaitResource(
+            table.beginTransaction(leaseTimeout), AsyncTable::abandonTransaction));
   }
 
   /**
@@ -163,7 +166,8 @@ public final class Table {
    * while the transaction runs.
    */
   public Transaction beginTransaction(Snapshot snapshot) {
-    return new Transaction(Blocking.awaitResult(table.beginTransaction(snapshot)));
+    return new Transaction(
+        Blocking.awaitResource(table.beginTransaction(snapshot), AsyncTable::abandonTransaction));
   }
 
   /** Applies {@code changes} in order to the newest definition, as one commit. */
@@ -244,7 +248,7 @@ public final class Table {
 
   /** Opens a lease that outlives this process by {@code timeout}. */
   public DurableLease openLease(Duration timeout) {
-    return Blocking.awaitResult(table.openLease(timeout));
+    return Blocking.awaitResource(table.openLease(timeout), DurableLease::close);
   }
 
   /**
@@ -308,7 +312,7 @@ public final class Table {
    * @return false if another writer published one first
    */
   public boolean writeCheckpoint() {
-    return Blocking.awaitResult(catalog.getEngine(getName()).writeCheckpoint());
+    return catalog.writeCheckpoint(getName());
   }
 
   /**

@@ -9,6 +9,7 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableNames;
@@ -53,6 +54,15 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
   }
 
   CompletableFuture<TableCreation> beginCreation(Mode mode, TableDefinition definition) {
+    return Futures.releaseIfAbandoned(
+        openCreation(mode, definition), TableCreator::abandonCreation);
+  }
+
+  static void abandonCreation(TableCreation creation) {
+    var unused = creation.closeAsync();
+  }
+
+  private CompletableFuture<TableCreation> openCreation(Mode mode, TableDefinition definition) {
     return checkHead(mode)
         .thenCompose(
             head -> {

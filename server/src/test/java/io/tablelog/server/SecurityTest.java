@@ -15,6 +15,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableCreation;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.file.DataFile;
@@ -32,6 +33,7 @@ import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.server.access.TokenFile;
+import io.tablelog.storage.ObjectInfo;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -50,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest extends ServerFixture {
@@ -335,6 +338,32 @@ class SecurityTest extends ServerFixture {
         .hasMessageContaining("requires TLS and tokens");
     assertThat(configureServer().setBindAddress("0.0.0.0").setAllowsInsecure(true).build().tls())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stream,false", "dashboard,false", "stream,true"})
+  void deniesCleanupAndCheckpointsBeforeTheyChangeTheStore(String principal, boolean usesFallback) {
+    Table admin = openAs("admin").loadTable(TABLE);
+    try (Transaction aborted = admin.beginTransaction()) {
+      admin
+          .getObjectStore()
+          .putObject(aborted.getFileAllocator().allocatePath(), new byte[1])
+          .join();
+    }
+    Table table =
+        closeLater(configureFallback(principal).setDirectFallback(usesFallback).build())
+            .loadTable(TABLE);
+    if (usesFallback) {
+      server.close();
+    }
+    List<ObjectInfo> objects = store.listObjects(TABLE + "/", "").join().objects();
+    CleanupOptions options = CleanupOptions.DEFAULT.withRetention(Duration.ofDays(3650));
+
+    assertThatThrownBy(() -> table.runCleanup(options))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThat(store.listObjects(TABLE + "/", "").join().objects()).isEqualTo(objects);
+    assertThatThrownBy(table::writeCheckpoint).isInstanceOf(PermissionDeniedException.class);
+    assertThat(table.runCleanup(options.withDryRun(true)).orphanCount()).isEqualTo(1);
   }
 
   @CanIgnoreReturnValue

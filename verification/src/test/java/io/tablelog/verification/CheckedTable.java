@@ -32,6 +32,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -125,13 +126,18 @@ final class CheckedTable {
   }
 
   CompletableFuture<PreparedAppend> prepareAppend(String operation, List<Row> rows) {
+    return prepareAppend(operation, rows, Append::getFileAllocator);
+  }
+
+  CompletableFuture<PreparedAppend> prepareAppend(
+      String operation, List<Row> rows, Function<Append, FileAllocator> selectAllocator) {
     Intent intent =
         model.createIntent(operation, before -> Lists.newArrayList(Iterables.concat(before, rows)));
     return table
         .beginAppend()
         .thenCompose(
             append ->
-                writeFiles(append.getFileAllocator(), rows)
+                writeFiles(selectAllocator.apply(append), rows)
                     .whenComplete(
                         (files, failure) -> {
                           if (failure != null) {

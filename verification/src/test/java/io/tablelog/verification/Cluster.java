@@ -58,6 +58,8 @@ final class Cluster {
   /** The leases that clients have opened through a {@link RestrictedService}. */
   final Map<Long, String> principalsByLeaseId = new LinkedHashMap<>();
 
+  final Map<Long, Long> requestIdsByLeaseId = new LinkedHashMap<>();
+
   /** Whether all commits go to committers that know every hold. */
   boolean keepsHolds;
 

@@ -2,14 +2,20 @@ package io.tablelog.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tablelog.client.Committed;
+import io.tablelog.client.DurableLease;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.ClockSkewException;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
+import io.tablelog.core.service.TableService;
 import io.tablelog.storage.StorageException;
 import io.tablelog.verification.SimulatedStorage.Method;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,8 +143,81 @@ class LeaseExpiryTest extends ScenarioTest {
     appendAndClose("b");
     storage.clockOffset = Duration.ZERO;
     appendAndClose("b");
-    loop.advanceTime(Duration.ofMinutes(11));
+    loop.advanceTime(Duration.ofMinutes(16));
 
     assertThat(runCleanup(CleanupOptions.DEFAULT).expiredLeaseCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 240, 255, 300, 440})
+  void keepsTheFilesOfAWriterThatIsPausedForLessThanTheTimeout(int leaseAgeSeconds) {
+    CheckedTable table = openTable();
+    appendRow(table, "b");
+    RewriteJob job = prepareRewrite(table, merge);
+    loop.advanceTime(Duration.ofSeconds(leaseAgeSeconds));
+    CheckedTable.PreparedAppend append = loop.awaitResult(table.prepareAppend(createRows("b")));
+
+    table.client.node().pauseNode();
+    loop.advanceTime(cluster.leaseTimeout.minusSeconds(1));
+    assertThat(runCleanup(CleanupOptions.DEFAULT).expiredLeaseCount()).isZero();
+
+    table.client.node().resumeNode();
+    assertThat(loop.awaitResult(append.commitBatch(createBatchId())).duplicate()).isFalse();
+    assertThat(loop.awaitResult(job.commitBatch(createBatchId(), 0)).duplicate()).isFalse();
+  }
+
+  @Test
+  void opensOneLeaseForAllCopiesOfARequest() {
+    TableService otherCommitter = startClient().engines();
+    Cluster.Client client =
+        cluster.startClient(
+            "client",
+            false,
+            service ->
+                new TableService() {
+                  @Override
+                  public <R> CompletableFuture<R> sendRequest(
+                      TableRequest<R> request, RequestContext context) {
+                    return CompletableFuture.allOf(
+                            otherCommitter.sendRequest(request, context),
+                            otherCommitter.sendRequest(request, context))
+                        .thenCompose(lostResponses -> service.sendRequest(request, context));
+                  }
+                });
+
+    loop.awaitResult(
+        loop.awaitResult(client.catalog().loadTable(Cluster.TABLE)).beginTransaction());
+    assertThat(model.protection.countOpenLeases()).isEqualTo(1);
+
+    loop.awaitResult(client.catalog().close());
+    assertThat(model.protection.countOpenLeases()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewsTheSharedLeaseWhileAppendsCommitFilesOfAnother(boolean isOtherLeaseClosed) {
+    cluster.leaseTimeout = Duration.ofMinutes(1);
+    CheckedTable table = openTable();
+    CheckedTable.PreparedAppend longAppend = loop.awaitResult(table.prepareAppend(createRows("a")));
+    long sharedLeaseId = longAppend.append().getFileAllocator().getLeaseId();
+    DurableLease other = loop.awaitResult(table.table.openLease(Duration.ofDays(1)));
+    if (isOtherLeaseClosed) {
+      loop.awaitResult(table.table.releaseLease(other.getId()));
+    }
+
+    for (int index = 0; index < 4; index++) {
+      CheckedTable.PreparedAppend shortAppend =
+          loop.awaitResult(
+              table.prepareAppend(
+                  "append", createRows("b"), append -> other.createFileAllocator()));
+      CompletableFuture<Committed> commit = shortAppend.commitBatch(createBatchId());
+      loop.advanceTime(Duration.ofSeconds(10));
+      assertThat(commit.isCompletedExceptionally()).isEqualTo(isOtherLeaseClosed);
+    }
+
+    Instant oldestRenewalTime = table.client.node().getWallTime().minusSeconds(30);
+    assertThat(loop.awaitResult(table.table.getLeases()))
+        .anyMatch(
+            lease -> lease.id() == sharedLeaseId && lease.renewedAt().isAfter(oldestRenewalTime));
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.verification;
 
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.runtime.Futures;
@@ -29,12 +30,13 @@ record RestrictedService(Cluster cluster, String principal, TableService service
         .whenComplete(
             (response, failure) -> {
               if (request instanceof TableRequest.Commit commit) {
-                checkAnswer(commit.message().getRecord(), (CommitResponse) response, failure);
+                checkAnswer(commit.message(), (CommitResponse) response, failure);
               }
             });
   }
 
-  private void checkAnswer(LogRecord record, CommitResponse response, Throwable failure) {
+  private void checkAnswer(CommitRequest request, CommitResponse response, Throwable failure) {
+    LogRecord record = request.getRecord();
     long leaseId =
         record.hasRenewLease()
             ? record.getRenewLease().getLeaseId()
@@ -46,7 +48,13 @@ record RestrictedService(Cluster cluster, String principal, TableService service
       if (record.hasOpenLease()) {
         String earlier =
             cluster.principalsByLeaseId.put(response.getAccepted().getLeaseId(), principal);
-        cluster.loop.checkInvariant(earlier == null, "two requests were given one lease", earlier);
+        long requestId = request.getLeaseHolder().getRequestId();
+        Long earlierRequestId =
+            cluster.requestIdsByLeaseId.put(response.getAccepted().getLeaseId(), requestId);
+        boolean isCopy =
+            requestId != 0 && principal.equals(earlier) && earlierRequestId == requestId;
+        cluster.loop.checkInvariant(
+            earlier == null || isCopy, "two requests were given one lease", earlier);
       }
     } else if (Futures.unwrapFailure(failure) instanceof ServiceException denial
         && denial.getCode() == ServiceException.Code.PERMISSION_DENIED) {

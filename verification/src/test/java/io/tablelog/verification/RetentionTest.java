@@ -3,11 +3,15 @@ package io.tablelog.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +77,74 @@ class RetentionTest extends ScenarioTest {
     List<String> keys = storage.listKeys(StoredTable.PREFIX);
     runCleanup(CleanupOptions.DEFAULT.withRetention(MONTH).withDryRun(true));
     assertThat(storage.listKeys(StoredTable.PREFIX)).isEqualTo(keys);
+  }
+
+  @Test
+  void keepsTheStoredRetentionOnAServerWithAShorterDefault() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    runCleanup(CleanupOptions.DEFAULT.withDefaultRetention(MONTH));
+
+    assertDeletedAfterAMonth(
+        file, CleanupOptions.DEFAULT.withDefaultRetention(Duration.ofSeconds(1)));
+  }
+
+  @Test
+  void keepsTheStoredRetentionOfADroppedTableWhoseSuccessorHasAShorterOne() {
+    DataFile file = appendAndClose("a");
+    runCleanup(CleanupOptions.DEFAULT.withRetention(MONTH));
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    createTable();
+    setProperty("retention", "1s");
+
+    assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT);
+  }
+
+  @Test
+  void erasesADroppedTableWhoseSuccessorHasALongerRetention() {
+    loop.awaitResult(openTable().table.upgradeFormat());
+    DataFile file = appendAndClose("a");
+    setProperty("retention", "1s");
+    setProperty("erasure-deadline", "5s");
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    loop.awaitResult(startClient().catalog().createTable(Cluster.TABLE, Row.DEFINITION));
+    DataFile successorFile = appendAndClose("b");
+    long dropSequence = readBacklog().erasableSequence();
+    deleteRows("b");
+
+    loop.advanceTime(Duration.ofSeconds(5));
+    runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(hasObject(file)).isFalse();
+    assertThat(hasObject(successorFile)).isTrue();
+    assertThat(readBacklog().erasedSequence()).isGreaterThanOrEqualTo(dropSequence);
+  }
+
+  @Test
+  void keepsAVersionWhoseRetentionIsRaisedDuringThePass() {
+    setProperty("retention", "0s");
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(CleanupOptions.DEFAULT);
+    pauseAtRequest(
+        cleaner.node(), SimulatedStorage.Request::createsLogObject, Delivery.LOST_REQUEST);
+
+    setProperty("retention", "30d");
+    cleaner.node().resumeNode();
+    loop.awaitResult(pass);
+
+    assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT);
+  }
+
+  private ErasureBacklog readBacklog() {
+    return loop.awaitResult(
+        ErasureBacklog.readBacklog(
+            startClient().getEngine(), CleanupOptions.DEFAULT, Optional.empty()));
+  }
+
+  private void setProperty(String name, String value) {
+    loop.awaitResult(openTable().table.alterTable(List.of(SchemaChange.setProperty(name, value))));
   }
 
   private DataFile dropTableWithProperty() {

@@ -148,6 +148,6 @@ abstract class ScenarioTest {
     deleteRows("a");
     loop.awaitResult(table.prepareAppend(createRows("b")));
     table.client.node().crashNode();
-    loop.advanceTime(Duration.ofMinutes(11));
+    loop.advanceTime(Duration.ofMinutes(16));
   }
 }

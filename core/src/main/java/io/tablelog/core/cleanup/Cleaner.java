@@ -7,6 +7,7 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -166,16 +167,20 @@ public final class Cleaner {
                 decision.isEmpty() || context.options().dryRun()
                     ? completedFuture(
                         new CleanupSnapshot(state, decision.orElse(current), assumedClosedLeases))
-                    : commitRetention(decision.get()));
+                    : commitRetention(decision.get(), state.getHeader().getDefinitionVersion()));
   }
 
   /**
    * Whether or not the decision is accepted, deletions follow the retention of a head that is read
    * afterwards. That head also has every restore that the decision did not exclude.
    */
-  private CompletableFuture<CleanupSnapshot> commitRetention(Retention decision) {
+  private CompletableFuture<CleanupSnapshot> commitRetention(
+      Retention decision, long definitionVersion) {
     return context
-        .commitRecord(LogRecord.newBuilder().setRetain(decision))
+        .commitRequest(
+            CommitRequest.newBuilder()
+                .setRecord(LogRecord.newBuilder().setRetain(decision))
+                .setRequiredDefinitionVersion(definitionVersion))
         .thenCompose(accepted -> CleanupSnapshot.readHead(engine));
   }
 

@@ -47,11 +47,16 @@ record CleanupContext(
 
   /** Commits a control record and yields whether it was accepted. A dry run accepts all. */
   CompletableFuture<Boolean> commitRecord(LogRecord.Builder record) {
+    return commitRequest(CommitRequest.newBuilder().setRecord(record));
+  }
+
+  /** Like {@link #commitRecord}, for a request with a condition. */
+  CompletableFuture<Boolean> commitRequest(CommitRequest.Builder request) {
     if (options.dryRun()) {
       return CompletableFuture.completedFuture(true);
     }
     return committer
-        .submitCommit(CommitRequest.newBuilder().setTable(tableName).setRecord(record).build())
+        .submitCommit(request.setTable(tableName).build())
         .thenApply(CommitResponse::hasAccepted);
   }
 

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  *
  * @param retention how long a version stays readable after the next one is committed; when empty,
  *     the table's {@code retention} property, or else {@code defaultRetention}
- * @param defaultRetention for a table without the property; when empty, the longest retention that
- *     has been chosen for the table, and at least {@link #DEFAULT_RETENTION}
+ * @param defaultRetention for a table without the property, unless a longer retention is stored in
+ *     the table; when empty, {@link #DEFAULT_RETENTION}
  * @param dryRun whether to report the garbage without writing or deleting anything
  * @param fullSweep whether to list all closed leases, even if no full sweep is due
  * @param leaseGrace the time between marking and closing a lease, at most half of its timeout
@@ -76,15 +76,24 @@ public record CleanupOptions(
    * Returns the schedule of a pass, whose retention may be longer than the table's but not shorter.
    */
   ErasureSchedule resolveSchedule(TableDefinitionProto definition, StoredRetention stored) {
-    Optional<Duration> property = TableProperties.findRetention(definition);
-    Duration period =
-        retention.or(() -> property).or(() -> defaultRetention).orElse(stored.period());
-    Duration minimum = property.orElse(Duration.ZERO);
+    Duration minimum = TableProperties.findRetention(definition).orElse(Duration.ZERO);
+    Duration period = retention.orElseGet(() -> resolveRetention(definition, stored));
     checkArgument(
         period.compareTo(minimum) >= 0,
         "The retention of %s s is shorter than the table's retention property of %s s; alter the property to expire more versions, which is possible only before a drop",
         period.toSeconds(),
         minimum.toSeconds());
     return ErasureSchedule.of(definition, period);
+  }
+
+  /** Returns the retention of the incarnation whose last definition is {@code definition}. */
+  Duration resolveRetention(TableDefinitionProto definition, StoredRetention stored) {
+    Duration fallback =
+        defaultRetention
+            .filter(period -> stored.objectCount() == 0 || period.compareTo(stored.period()) > 0)
+            .orElse(stored.period());
+    return Stream.concat(retention.stream(), TableProperties.findRetention(definition).stream())
+        .max(Duration::compareTo)
+        .orElse(fallback);
   }
 }

@@ -44,6 +44,7 @@ final class Eraser {
   /** The head when the phase began. An idle table's horizon would otherwise follow its records. */
   private final long horizonLimit;
 
+  private final long initialBaselineVersion;
   private CleanupSnapshot snapshot;
   private boolean isPreempted;
 
@@ -52,6 +53,7 @@ final class Eraser {
     this.schedule = schedule;
     this.log = context.engine().getLog();
     this.horizonLimit = snapshot.state().getSequence();
+    this.initialBaselineVersion = snapshot.getErasure().getBaseline().getVersion();
     this.snapshot = snapshot;
   }
 
@@ -221,7 +223,17 @@ final class Eraser {
   }
 
   private boolean isRoundOver() {
-    return hasIntervalElapsed(snapshot.getErasure().getBaselineTimestampMs());
+    return hasExpiredPredecessor()
+        || hasIntervalElapsed(snapshot.getErasure().getBaselineTimestampMs());
+  }
+
+  /**
+   * A dropped incarnation may have a shorter erasure deadline than the schedule of its successor.
+   */
+  private boolean hasExpiredPredecessor() {
+    long dropVersion = snapshot.state().getHeader().getIncarnation() - 1;
+    long oldestVersion = snapshot.retention().getVersion();
+    return initialBaselineVersion < oldestVersion && oldestVersion <= dropVersion;
   }
 
   /** A timestamp far in the future came from a wrong clock, and must not postpone erasure. */

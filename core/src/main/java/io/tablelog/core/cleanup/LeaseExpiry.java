@@ -7,7 +7,9 @@ import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.MarkLease;
+import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
@@ -35,18 +37,32 @@ final class LeaseExpiry {
 
   /** Returns the leases that this call closed. A renewal during the call keeps a lease open. */
   CompletableFuture<List<Lease>> expireLeases(Collection<Lease> openLeases) {
-    Map<Long, List<Lease>> leasesByTimeout =
+    Map<Duration, List<Lease>> leasesByTimeout =
         openLeases.stream()
             .sorted(Comparator.comparingLong(Lease::getRenewedSequence))
-            .collect(Collectors.groupingBy(Lease::getTimeoutMs, TreeMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(
+                    LeaseExpiry::computeExpiryAge, TreeMap::new, Collectors.toList()));
     return Futures.mapConcurrently(
             List.copyOf(leasesByTimeout.values()), CleanupContext.CONCURRENCY, this::expireGroup)
         .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
   }
 
-  /** Expires {@code leases}, which have one timeout and ascend by their last renewal. */
+  /** The timeout of a client's lease is the longest pause that its holder must survive. */
+  private static Duration computeExpiryAge(Lease lease) {
+    Duration timeout = Duration.ofMillis(lease.getTimeoutMs());
+    return switch (LeaseHolders.getHolder(lease).getKind()) {
+      case CHECKPOINT, EXPORT -> timeout;
+      default ->
+          !lease.hasHolder() && lease.getOwner().startsWith(LeaseHolders.EXPORT_OWNER)
+              ? timeout
+              : HeldLease.computeExpiryAge(timeout);
+    };
+  }
+
+  /** Expires {@code leases}, which have one expiry age and ascend by their last renewal. */
   private CompletableFuture<List<Lease>> expireGroup(List<Lease> leases) {
-    Duration timeout = Duration.ofMillis(leases.get(0).getTimeoutMs());
+    Duration timeout = computeExpiryAge(leases.get(0));
     Duration grace = Comparators.min(context.options().leaseGrace(), timeout.dividedBy(2));
     // A dry run does not wait, so it reports only the leases whose whole timeout has passed.
     Duration markAge = context.options().dryRun() ? timeout : timeout.minus(grace);

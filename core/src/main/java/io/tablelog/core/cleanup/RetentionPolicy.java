@@ -5,19 +5,24 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
-import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Finds the oldest version that the retention period or a lease's pin still protects. */
 record RetentionPolicy(
-    LogReader log, DroppedIncarnations dropped, StoreClock clock, ErasureSchedule schedule) {
+    LogReader log,
+    DroppedIncarnations dropped,
+    StoreClock clock,
+    ErasureSchedule schedule,
+    Function<TableDefinitionProto, Duration> resolveRetention) {
   /**
    * Returns the policy of a pass over {@code state}, and stores a retention that the pass chooses.
    * Fails with {@link IllegalArgumentException} if that is shorter than the table's property.
@@ -42,7 +47,8 @@ record RetentionPolicy(
                     engine.getLog(),
                     dropped,
                     new StoreClock(context, state.getSequence()),
-                    options.resolveSchedule(definition, stored)));
+                    options.resolveSchedule(definition, stored),
+                    last -> options.resolveRetention(last, stored)));
   }
 
   /** Returns a decision that advances the retention of {@code state}, if one is due. */
@@ -58,6 +64,7 @@ record RetentionPolicy(
       return completedFuture(Optional.empty());
     }
     return findNewestOldVersion(state, nextVersion, schedule.retention())
+        .thenApply(oldVersion -> Math.max(oldVersion, getPrecedingDropVersion(state.getHeader())))
         .thenCompose(
             oldVersion -> protectDroppedVersions(state, nextVersion, state.getHeader(), oldVersion))
         .thenCompose(
@@ -89,16 +96,21 @@ record RetentionPolicy(
             dropped.engine().getParts().getScheduler());
   }
 
-  /** Returns the oldest version that the property of a dropped incarnation still protects. */
+  /** Returns the oldest version that the retention of a dropped incarnation still protects. */
   private CompletableFuture<Long> findIncarnationLimit(
       TableState state, long nextVersion, TableHeader last) {
-    Duration ownPeriod = TableProperties.findRetention(last.getDefinition()).orElse(Duration.ZERO);
+    Duration ownPeriod = resolveRetention.apply(last.getDefinition());
     return findNewestOldVersion(state, nextVersion, ownPeriod)
         .thenApply(
             oldVersion ->
                 oldVersion > last.getVersion()
                     ? Long.MAX_VALUE
-                    : Math.max(oldVersion, last.getIncarnation()));
+                    : Math.max(oldVersion, getPrecedingDropVersion(last)));
+  }
+
+  /** An incarnation's retention does not protect the versions of its predecessors. */
+  private static long getPrecedingDropVersion(TableHeader header) {
+    return header.getIncarnation() - 1;
   }
 
   /** Returns the newest version committed at least {@code age} ago, or 0 if below nextVersion. */

@@ -69,6 +69,7 @@ final class Round {
   private final StateTransition transition;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
+  private final List<Lease> openedLeases = new ArrayList<>();
   private final Map<BatchName, BatchRecord> acceptedBatches = new HashMap<>();
   private final Map<Long, InboxReceipt> receipts = new LinkedHashMap<>();
   private final List<PendingCommit> localCommits = new ArrayList<>();
@@ -331,11 +332,20 @@ final class Round {
       addRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT).build());
     }
     if (requested.hasOpenLease()) {
+      Optional<Lease> opened =
+          LeaseHolders.findOpenedLease(
+              request.getLeaseHolder(), Iterables.concat(state.getLeases().values(), openedLeases));
+      if (opened.isPresent()) {
+        return new Decision.AcceptedControlRecord(opened.get().getId());
+      }
+
       TableFormat format = transition.getHeader().getFormat();
       addRecord(
           LeaseHolders.createOpenRecord(
               requested.getOpenLease(), request.getLeaseHolder(), format));
-      return new Decision.AcceptedControlRecord(LeaseIds.getLastId(transition.getHeader()));
+      long leaseId = LeaseIds.getLastId(transition.getHeader());
+      openedLeases.add(requireNonNull(transition.findLease(leaseId)));
+      return new Decision.AcceptedControlRecord(leaseId);
     }
     Decision answer = null;
     for (LogRecord record :

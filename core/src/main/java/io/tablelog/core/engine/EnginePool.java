@@ -17,8 +17,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the tables of one warehouse. Engines are created on first use and discarded when idle, so
- * an idle table costs no requests and no memory outside the shared caches. Thread-safe.
+ * Serves the tables of one warehouse. Engines are created on first use and discarded when idle, or
+ * when their states together exceed a fifth of the heap. Thread-safe.
  */
 public final class EnginePool implements TableService {
   private final ObjectStore store;
@@ -34,8 +34,22 @@ public final class EnginePool implements TableService {
   /** Creates a pool that writes index parts of about {@code partByteCount} bytes. */
   public EnginePool(
       ObjectStore warehouse, Scheduler scheduler, EngineSettings settings, int partByteCount) {
+    this(warehouse, scheduler, settings, partByteCount, StateMemory.DEFAULT_MAX_BYTE_COUNT);
+  }
+
+  EnginePool(
+      ObjectStore warehouse,
+      Scheduler scheduler,
+      EngineSettings settings,
+      int partByteCount,
+      long maxStateByteCount) {
     this.store = new HedgingObjectStore(warehouse, scheduler);
-    this.resources = EngineResources.createResources(settings, scheduler, partByteCount);
+    this.resources =
+        EngineResources.createResources(
+            settings,
+            scheduler,
+            partByteCount,
+            new StateMemory(maxStateByteCount, scheduler, engines));
   }
 
   /** Returns the engine of {@code table}, which need not exist. Does no I/O. */

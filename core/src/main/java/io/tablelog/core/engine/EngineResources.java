@@ -13,13 +13,14 @@ record EngineResources(
     LogCache logCache,
     StoreProbe storeProbe,
     PlanQueue planQueue,
-    PlanQueue scanQueue) {
+    PlanQueue scanQueue,
+    StateMemory stateMemory) {
 
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
 
   static EngineResources createResources(
-      EngineSettings settings, Scheduler scheduler, int partByteCount) {
+      EngineSettings settings, Scheduler scheduler, int partByteCount, StateMemory stateMemory) {
     long logByteCount = Math.min(settings.cacheByteCount() / 8, MAXIMUM_LOG_CACHE_BYTE_COUNT);
     return new EngineResources(
         settings,
@@ -28,6 +29,7 @@ record EngineResources(
         new LogCache(logByteCount),
         new StoreProbe(),
         PlanQueue.createForReads(scheduler),
-        PlanQueue.createForScans(scheduler));
+        PlanQueue.createForScans(scheduler),
+        stateMemory);
   }
 }

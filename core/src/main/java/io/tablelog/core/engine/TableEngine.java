@@ -37,7 +37,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -47,6 +49,11 @@ import java.util.function.Supplier;
  * ServiceException}.
  */
 public final class TableEngine implements TableBackend {
+  private static final long MIN_IDLE_CHECKPOINT_BYTE_COUNT = 1 << 20;
+
+  /** After this time without a log object, a checkpoint competes with no committer. */
+  private static final Duration MIN_IDLE_CHECKPOINT_AGE = Duration.ofMinutes(1);
+
   private final String name;
   private final EngineResources resources;
   private final ObjectStore store;
@@ -65,6 +72,8 @@ public final class TableEngine implements TableBackend {
   private final String serverAddress;
   private final boolean server;
   private final AtomicInteger pendingCount = new AtomicInteger();
+  private final AtomicLong reportedByteCount = new AtomicLong();
+  private final AtomicBoolean hasStartedIdleCheckpoint = new AtomicBoolean();
   private volatile long lastUseNanos;
   private volatile boolean hasOpenedLease;
 
@@ -79,7 +88,7 @@ public final class TableEngine implements TableBackend {
     writer = new LogWriter(store, log, resources.storeProbe(), scheduler);
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
-    probe = new HeadProbe(follower, scheduler);
+    probe = new HeadProbe(follower, scheduler, resources.stateMemory()::limitLoad);
     versions = new VersionResolver(follower, probe, log, loader, scheduler.getScanExecutor());
     history = new HistoryChecker(follower, probe, versions, log, parts);
     reader = new SnapshotReader(follower, probe, versions, log);
@@ -260,6 +269,39 @@ public final class TableEngine implements TableBackend {
     return awaitCheckpoint();
   }
 
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
+  /** Returns the approximate heap that the log tails of the head and of recent versions take. */
+  long estimateStateBytes() {
+    return follower.getRecentVersions().estimateHeapBytes();
+  }
+
+  /** Forgets the versions before the head, and returns the approximate bytes that this frees. */
+  long releaseRecentVersions() {
+    long byteCount = estimateStateBytes();
+    findState()
+        .ifPresent(head -> follower.getRecentVersions().removeThrough(head.getVersion() - 1));
+    return byteCount - estimateStateBytes();
+  }
+
+  /**
+   * Tries once to write a checkpoint, if this is a server and the table has a long tail but no
+   * recent commit. The future never fails.
+   */
+  CompletableFuture<Void> checkpointIdleTail() {
+    long cutoffMs = scheduler.getWallTime().minus(MIN_IDLE_CHECKPOINT_AGE).toEpochMilli();
+    TableState head = follower.getState();
+    if (server
+        && head.tail().getByteCount() >= MIN_IDLE_CHECKPOINT_BYTE_COUNT
+        && head.position().timestampMs() <= cutoffMs
+        && !hasStartedIdleCheckpoint.getAndSet(true)) {
+      var unused = checkpointer.writeAndPublish();
+    }
+    return awaitCheckpoint();
+  }
+
   boolean isIdleFor(Duration timeout) {
     return pendingCount.get() == 0
         && !commitLoop.isPollingInbox()
@@ -342,6 +384,10 @@ public final class TableEngine implements TableBackend {
         .handle(
             (result, failure) -> {
               pendingCount.decrementAndGet();
+              long byteCount = estimateStateBytes();
+              resources
+                  .stateMemory()
+                  .recordGrowth(byteCount - reportedByteCount.getAndSet(byteCount));
               if (failure != null) {
                 throw translateFailure(Futures.unwrapFailure(failure));
               }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ public final class HeadProbe {
 
   private final LogFollower follower;
   private final Scheduler scheduler;
+  private final Function<Supplier<CompletableFuture<Void>>, CompletableFuture<Void>> loadLimiter;
 
   /** The futures of the callers that each probe in flight serves, by the probe's number. */
   private final TreeMap<Long, CompletableFuture<Void>> served = new TreeMap<>();
@@ -62,6 +65,15 @@ public final class HeadProbe {
   private long recentObjectCount;
 
   public HeadProbe(LogFollower follower, Scheduler scheduler) {
+    this(follower, scheduler, Supplier::get);
+  }
+
+  /** Creates a probe that runs the first load of the table through {@code loadLimiter}. */
+  public HeadProbe(
+      LogFollower follower,
+      Scheduler scheduler,
+      Function<Supplier<CompletableFuture<Void>>, CompletableFuture<Void>> loadLimiter) {
+    this.loadLimiter = loadLimiter;
     this.follower = follower;
     this.scheduler = scheduler;
   }
@@ -163,6 +175,9 @@ public final class HeadProbe {
   }
 
   private CompletableFuture<Void> sendProbe(int windowSize) {
+    if (follower.findState() == null) {
+      return loadLimiter.apply(follower::catchUpBeyondGaps);
+    }
     if (mayMissGap()) {
       return follower.catchUpBeyondGaps();
     }

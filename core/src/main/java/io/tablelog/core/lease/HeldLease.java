@@ -34,11 +34,16 @@ public final class HeldLease {
   private static final int CHECKS_PER_TIMEOUT = 16;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** A cleaner marks a lease at half of its timeout, so renewal starts well before that. */
+  /**
+   * A pause begins at any time between two renewals. Cleanup adds this fraction to the timeout, and
+   * a running holder with users keeps the age of its last renewal below it.
+   */
+  private static final double MAX_RENEWAL_AGE_FRACTION = 0.5;
+
   private static final double RENEWAL_FRACTION = 0.35;
 
-  /** Beyond this, a renewal could lose to expiry, so the lease takes no new user. */
-  private static final double USABLE_FRACTION = 0.75;
+  /** An older lease takes no new user, because its next check would renew it too late. */
+  private static final double USABLE_FRACTION = MAX_RENEWAL_AGE_FRACTION - 1.0 / CHECKS_PER_TIMEOUT;
 
   private final Scheduler scheduler;
   private final LeaseTarget target;
@@ -54,14 +59,21 @@ public final class HeldLease {
   private boolean retired;
   private boolean ended;
 
-  HeldLease(LeaseTarget target, Kind kind, Duration timeout, Accepted opening) {
+  HeldLease(LeaseTarget target, Kind kind, Duration timeout, Accepted opening, long sentNanos) {
     this.scheduler = target.scheduler();
     this.target = target;
     this.kind = kind;
     this.timeout = timeout;
     this.opening = opening;
-    this.renewedNanos = scheduler.getNanoTime();
+    this.renewedNanos = sentNanos;
     this.retired = kind != Kind.SHARED;
+  }
+
+  /**
+   * Returns the time without a renewal which shows that a holder was paused for {@code timeout}.
+   */
+  public static Duration computeExpiryAge(Duration timeout) {
+    return timeout.plusMillis((long) (timeout.toMillis() * MAX_RENEWAL_AGE_FRACTION));
   }
 
   public long getId() {
@@ -142,7 +154,12 @@ public final class HeldLease {
 
   /** Adds a user, unless the lease is retired or may be about to expire. */
   synchronized boolean tryAddUser() {
-    if (ended || retired || isOlderThan(USABLE_FRACTION)) {
+    return !isOlderThan(USABLE_FRACTION) && tryAddWaitingUser();
+  }
+
+  /** Adds a user that waited for the opening, whose repetition might take equally long. */
+  synchronized boolean tryAddWaitingUser() {
+    if (ended || retired) {
       return false;
     }
     userCount++;
@@ -150,7 +167,7 @@ public final class HeldLease {
   }
 
   /** Takes no more users, and closes after the last. */
-  void retireLease() {
+  public void retireLease() {
     synchronized (this) {
       retired = true;
       userCount++;

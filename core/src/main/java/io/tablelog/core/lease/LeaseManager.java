@@ -43,9 +43,11 @@ public final class LeaseManager {
     if (target.incarnation() != 0) {
       open.setIncarnation(target.incarnation());
     }
+    long sentNanos = target.scheduler().getNanoTime();
     return target
-        .openLease(open.build(), describeHolder(kind))
-        .thenApply(accepted -> registerLease(new HeldLease(target, kind, timeout, accepted)));
+        .openLease(open.build(), describeHolder(kind, target.scheduler().nextRandomLong()))
+        .thenApply(
+            accepted -> registerLease(new HeldLease(target, kind, timeout, accepted, sentNanos)));
   }
 
   /** Releases all leases except durable ones, whose renewal stops. The future never fails. */
@@ -59,8 +61,9 @@ public final class LeaseManager {
         .thenAccept(unused -> {});
   }
 
-  private LeaseHolder describeHolder(HeldLease.Kind kind) {
+  private LeaseHolder describeHolder(HeldLease.Kind kind, long requestId) {
     return holder.toBuilder()
+        .setRequestId(requestId)
         .setKind(
             switch (kind) {
               case SHARED -> LeaseHolder.Kind.APPEND;

@@ -53,7 +53,7 @@ public final class RotatingLease {
         acquired != null
             ? completedFuture(acquired)
             : successor.thenCompose(
-                lease -> lease.tryAddUser() ? completedFuture(lease) : acquireLease());
+                lease -> lease.tryAddWaitingUser() ? completedFuture(lease) : acquireLease());
     if (startsOpening) {
       var unused =
           Futures.callOperation(() -> manager.openLease(target, HeldLease.Kind.SHARED, timeout))

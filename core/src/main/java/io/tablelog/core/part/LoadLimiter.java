@@ -15,7 +15,7 @@ import java.util.function.Function;
  * An asynchronous semaphore over the bytes of loads in progress, first-in, first-out within each
  * priority. Bulk loads leave a quarter of the limit free, so an interactive load rarely waits.
  */
-final class LoadLimiter {
+public final class LoadLimiter {
   private record Waiter(long byteCount, CompletableFuture<Void> permit) {}
 
   private final long maxByteCount;
@@ -25,7 +25,7 @@ final class LoadLimiter {
   private final Map<Object, CompletableFuture<Void>> urgencies = new ConcurrentHashMap<>();
   private long activeByteCount;
 
-  LoadLimiter(long maxByteCount) {
+  public LoadLimiter(long maxByteCount) {
     this.maxByteCount = maxByteCount;
     maxBulkByteCount = maxByteCount - maxByteCount / 4;
   }
@@ -36,7 +36,7 @@ final class LoadLimiter {
    * @param key unique among the loads that have not completed
    * @param load gets a future that completes when the load is or becomes interactive
    */
-  <T> CompletableFuture<T> runLoad(
+  public <T> CompletableFuture<T> runLoad(
       Object key,
       long byteCount,
       LoadPriority priority,

@@ -57,6 +57,25 @@ public final class Futures {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  /**
+   * Returns a copy of {@code resource}. If the caller cancels that or lets it time out, the value
+   * goes to {@code release}.
+   */
+  public static <T> CompletableFuture<T> releaseIfAbandoned(
+      CompletableFuture<T> resource, Consumer<T> release) {
+    CompletableFuture<T> copy = new CompletableFuture<>();
+    var unused =
+        resource.whenComplete(
+            (value, failure) -> {
+              if (failure != null) {
+                copy.completeExceptionally(failure);
+              } else if (!copy.complete(value)) {
+                release.accept(value);
+              }
+            });
+    return copy;
+  }
+
   /** Runs {@code step} until it yields false or fails, in constant stack depth. */
   public static CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
     CompletableFuture<Void> finished = new CompletableFuture<>();

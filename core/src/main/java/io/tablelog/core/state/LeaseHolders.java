@@ -3,6 +3,7 @@ package io.tablelog.core.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
@@ -24,6 +25,9 @@ import java.util.regex.Pattern;
 public final class LeaseHolders {
   /** In format version 1, the whole owner of a checkpoint's lease, and of no other lease. */
   public static final String CHECKPOINT_OWNER = "checkpoint";
+
+  /** The start of the owner of an export's lease, which has no kind in format version 1. */
+  public static final String EXPORT_OWNER = "iceberg export";
 
   private static final int FINGERPRINT_LENGTH = 12;
   private static final Pattern OWNER_SUFFIX =
@@ -49,6 +53,19 @@ public final class LeaseHolders {
       record.setOpenTypedLease(OpenTypedLease.newBuilder().setLease(lease).setHolder(holder));
     }
     return record.build();
+  }
+
+  /**
+   * Returns the lease that another copy of the request with {@code holder} has opened, unless a
+   * cleaner has begun to expire it.
+   */
+  public static Optional<Lease> findOpenedLease(LeaseHolder holder, Iterable<Lease> leases) {
+    return holder.getRequestId() == 0
+        ? Optional.empty()
+        : Streams.stream(leases)
+            .filter(lease -> lease.getHolder().getRequestId() == holder.getRequestId())
+            .filter(lease -> lease.getMarkedSequence() == 0)
+            .findFirst();
   }
 
   /** Returns a holder with the fingerprint of {@code token}, if there is one. */

@@ -8,6 +8,7 @@ import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.ExportFiles;
@@ -26,7 +27,7 @@ record ExportLease(ExportedTable table, long id, long openedNanos, Duration peri
     long openedNanos = table.getNanoTime();
     OpenLease.Builder open =
         OpenLease.newBuilder()
-            .setOwner("iceberg export")
+            .setOwner(LeaseHolders.EXPORT_OWNER)
             .setTimeoutMs(period.plus(READ_TIME).toMillis())
             .setPinsVersion(true);
     CommitResponse opened =

@@ -1,0 +1,95 @@
+package io.tablelog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A lease is renewed exactly while it has a user. */
+class LeaseOwnershipTest extends DirectModeFixture {
+  private final CompletableFuture<Void> openingGate = new CompletableFuture<>();
+  private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private final EnginePool engines =
+      new EnginePool(store, SystemScheduler.getInstance(), EngineSettings.createDefault());
+  private final TableService gatedService =
+      new TableService() {
+        @Override
+        public <R> CompletableFuture<R> sendRequest(
+            TableRequest<R> request, RequestContext context) {
+          if (!(request.message() instanceof CommitRequest commit)) {
+            return engines.sendRequest(request, context);
+          }
+          return openingGate
+              .thenCompose(unused -> engines.sendRequest(request, context))
+              .whenComplete(
+                  (response, failure) -> {
+                    if (commit.getRecord().hasCloseLease()) {
+                      closure.complete(null);
+                    }
+                  });
+        }
+      };
+  private final Catalog gatedCatalog =
+      new Catalog(
+          new AsyncCatalog(
+              SystemScheduler.getInstance(),
+              store,
+              gatedService,
+              new ClientSettings(
+                  "test", Duration.ofHours(1), ClientSettings.DEFAULT_REQUEST_TIMEOUT)),
+          new LocalEngines(store, SystemScheduler.getInstance(), /* hasServers= */ false),
+          Map.of(),
+          () -> {});
+  private final Table gatedTable = gatedCatalog.loadTable("tags");
+
+  @AfterEach
+  void closeGatedCatalog() {
+    gatedCatalog.close();
+    engines.shutDown().join();
+  }
+
+  @Test
+  void releasesTheLeaseOfAnInterruptedTransaction() {
+    interruptCall(gatedTable::beginTransaction);
+
+    assertLeaseIsReleased();
+  }
+
+  @Test
+  void releasesTheLeaseOfAnInterruptedReplacement() {
+    interruptCall(() -> gatedCatalog.beginReplace("tags", TestFiles.DEFINITION));
+
+    assertLeaseIsReleased();
+  }
+
+  @Test
+  void releasesTheLeaseOfACancelledTransaction() {
+    assertThat(gatedTable.getAsync().beginTransaction().cancel(false)).isTrue();
+
+    assertLeaseIsReleased();
+  }
+
+  private static void interruptCall(ThrowingCallable call) {
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(call).hasMessageContaining("interrupted");
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  private void assertLeaseIsReleased() {
+    openingGate.complete(null);
+    assertThat(closure).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(table.getLeases()).isEmpty();
+  }
+}

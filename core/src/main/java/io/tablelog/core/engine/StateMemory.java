@@ -1,0 +1,106 @@
+package io.tablelog.core.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.tablelog.core.part.LoadLimiter;
+import io.tablelog.core.part.LoadPriority;
+import io.tablelog.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the heap that the engines of one pool use for log tails and recent versions, which the
+ * shared caches cannot evict. Thread-safe.
+ */
+final class StateMemory {
+  static final long DEFAULT_MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 5;
+
+  /** The size of a tail is unknown before it is loaded. This one triggers a checkpoint. */
+  private static final long BYTES_PER_LOAD = EngineSettings.createDefault().checkpointByteCount();
+
+  /** The growth between two checks, as a fraction of the limit. A check visits every engine. */
+  private static final int CHECKS_PER_LIMIT = 16;
+
+  private record Usage(TableEngine engine, long idleNanos) {}
+
+  private final long maxByteCount;
+  private final Scheduler scheduler;
+  private final Map<String, TableEngine> engines;
+  private final LoadLimiter loads;
+  private final AtomicLong uncheckedByteCount = new AtomicLong();
+  private CompletableFuture<Void> checkpoint = completedFuture(null);
+
+  /** {@code engines} is the pool's concurrent map, from which this object removes engines. */
+  StateMemory(long maxByteCount, Scheduler scheduler, Map<String, TableEngine> engines) {
+    this.maxByteCount = maxByteCount;
+    this.scheduler = scheduler;
+    this.engines = engines;
+    this.loads = new LoadLimiter(maxByteCount);
+  }
+
+  /** Starts the first {@code load} of a table once the loads in progress leave room for it. */
+  CompletableFuture<Void> limitLoad(Supplier<CompletableFuture<Void>> load) {
+    return loads.runLoad(
+        new Object(), BYTES_PER_LOAD, LoadPriority.INTERACTIVE, scheduler, urgency -> load.get());
+  }
+
+  /** Records that an engine's state has grown by {@code byteCount}, which may be negative. */
+  void recordGrowth(long byteCount) {
+    if (byteCount > 0
+        && uncheckedByteCount.addAndGet(byteCount) > maxByteCount / CHECKS_PER_LIMIT) {
+      uncheckedByteCount.set(0);
+      scheduler.execute(this::enforceLimit);
+    }
+  }
+
+  /** Frees the least recently used tables first, and their recent versions before any head. */
+  private synchronized void enforceLimit() {
+    long excessByteCount =
+        engines.values().stream().mapToLong(TableEngine::estimateStateBytes).sum() - maxByteCount;
+    if (excessByteCount <= 0) {
+      return;
+    }
+    long nowNanos = scheduler.getNanoTime();
+    // The most recently used table stays whole, even if it exceeds the limit alone.
+    List<TableEngine> candidates =
+        Lists.reverse(
+            engines.values().stream()
+                .map(engine -> new Usage(engine, nowNanos - engine.getLastUseNanos()))
+                .filter(usage -> usage.engine().estimateStateBytes() > 0)
+                .sorted(Comparator.comparingLong(Usage::idleNanos))
+                .skip(1)
+                .map(Usage::engine)
+                .toList());
+    for (TableEngine engine : candidates) {
+      if (excessByteCount > 0) {
+        excessByteCount -= engine.releaseRecentVersions();
+      }
+    }
+    for (TableEngine engine : candidates) {
+      if (excessByteCount > 0 && engine.isIdleFor(Duration.ZERO) && discardEngine(engine)) {
+        excessByteCount -= engine.estimateStateBytes();
+      }
+    }
+  }
+
+  /**
+   * A table that is only polled would load its tail again and again, so one at a time stays until
+   * it has a checkpoint.
+   */
+  private boolean discardEngine(TableEngine engine) {
+    if (checkpoint.isDone()) {
+      checkpoint = engine.checkpointIdleTail();
+      if (!checkpoint.isDone()) {
+        var unused = checkpoint.thenRunAsync(this::enforceLimit, scheduler);
+        return false;
+      }
+    }
+    return engines.remove(engine.getName(), engine);
+  }
+}

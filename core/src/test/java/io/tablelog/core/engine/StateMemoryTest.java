@@ -1,0 +1,191 @@
+package io.tablelog.core.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.lease.RefusalException;
+import io.tablelog.core.message.Accepted;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.part.PartCache;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.ManualScheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The states of a pool's tables stay within one limit, in virtual time. */
+class StateMemoryTest {
+  private static final long MAX_STATE_BYTE_COUNT = 8 << 20;
+  private static final int COMMIT_COUNT = 70;
+  private static final int FILES_PER_COMMIT = 100;
+  private static final List<String> TABLE_NAMES =
+      IntStream.range(0, 8).mapToObj(index -> "t" + index).toList();
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ObjectStore store = new MemoryObjectStore(scheduler::getWallTime);
+  private final Random random = new Random(1);
+
+  @Test
+  void discardsTheTablesThatItHasWritten() {
+    EnginePool server = startServer(MAX_STATE_BYTE_COUNT);
+
+    TABLE_NAMES.forEach(name -> writeTable(server, name));
+
+    assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT * 6 / 10);
+    ReadRequest earlierVersion = ReadRequest.newBuilder().setTable("t0").setVersion(3).build();
+    assertThat(awaitResult(server.readSnapshot(earlierVersion)).getFileCount())
+        .isEqualTo(2 * FILES_PER_COMMIT);
+  }
+
+  @Test
+  void discardsPolledTablesUntilTheyHaveCheckpoints() {
+    EnginePool writer = startServer(Long.MAX_VALUE);
+    TABLE_NAMES.forEach(name -> writeTable(writer, name));
+    assertThat(sumTailBytes(writer)).isGreaterThan(MAX_STATE_BYTE_COUNT);
+    EnginePool server = startServer(MAX_STATE_BYTE_COUNT);
+
+    for (int pollIndex = 0; pollIndex < TABLE_NAMES.size(); pollIndex++) {
+      assertThat(
+              awaitResult(
+                  Futures.mapConcurrently(
+                      TABLE_NAMES,
+                      TABLE_NAMES.size(),
+                      name ->
+                          server.readSnapshot(ReadRequest.newBuilder().setTable(name).build()))))
+          .allMatch(head -> head.getFileCount() == COMMIT_COUNT * FILES_PER_COMMIT);
+      assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT * 6 / 10);
+      scheduler.runFor(Duration.ofMinutes(2));
+    }
+
+    assertThat(server.listEngines()).hasSameSizeAs(TABLE_NAMES);
+  }
+
+  @Test
+  void loadsOnlyAsManyTablesAtOnceAsFit() {
+    StateMemory memory = new StateMemory(40 << 20, scheduler, Map.of());
+    List<CompletableFuture<Void>> startedLoads = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      var unused =
+          memory.limitLoad(
+              () -> {
+                startedLoads.add(new CompletableFuture<>());
+                return Iterables.getLast(startedLoads);
+              });
+    }
+    assertThat(startedLoads).hasSize(2);
+
+    startedLoads.get(0).completeExceptionally(new IllegalStateException("The load failed"));
+    scheduler.runFor(Duration.ofMillis(1));
+    assertThat(startedLoads).hasSize(3);
+  }
+
+  private EnginePool startServer(long maxStateByteCount) {
+    return new EnginePool(
+        store,
+        scheduler,
+        EngineSettings.createDefault().withServerAddress("server:1"),
+        PartCache.DEFAULT_PART_BYTE_COUNT,
+        maxStateByteCount);
+  }
+
+  private static long sumTailBytes(EnginePool pool) {
+    return pool.listEngines().stream()
+        .flatMap(engine -> engine.findState().stream())
+        .mapToLong(state -> state.tail().getByteCount())
+        .sum();
+  }
+
+  private void writeTable(EnginePool pool, String name) {
+    commitRecord(
+        pool,
+        name,
+        LogRecord.newBuilder()
+            .setEntry(
+                Entry.newBuilder()
+                    .setBatch(BatchKey.newBuilder().setWriterId("creator"))
+                    .setCreate(
+                        TableDefinition.parseText(
+                                "a string, b string, c string, d string, e string, f string")
+                            .toProto())));
+    long leaseId =
+        commitRecord(
+                pool,
+                name,
+                LogRecord.newBuilder().setOpenLease(OpenLease.newBuilder().setTimeoutMs(60_000)))
+            .getLeaseId();
+    for (int batchNumber = 1; batchNumber <= COMMIT_COUNT; batchNumber++) {
+      Upload upload = new Upload(leaseId, batchNumber);
+      List<DataFile> files =
+          Stream.generate(() -> createFile(upload)).limit(FILES_PER_COMMIT).toList();
+      commitRecord(
+          pool,
+          name,
+          LogRecord.newBuilder()
+              .setEntry(
+                  Entry.newBuilder()
+                      .setBatch(
+                          BatchKey.newBuilder()
+                              .setIncarnation(1)
+                              .setWriterId("writer")
+                              .setBatchNumber(batchNumber))
+                      .setData(
+                          DataChange.newBuilder()
+                              .setAdded(FileSets.createInline(FileList.of(files))))));
+    }
+  }
+
+  private DataFile createFile(Upload upload) {
+    DataFile.Builder file =
+        DataFile.builder().setPath(upload.createDataKey(createText())).setRowCount(2);
+    for (int fieldId = 1; fieldId <= 6; fieldId++) {
+      file.addStatistics(
+          new ColumnStatistics(
+              fieldId,
+              0,
+              0,
+              Value.ofString("a" + createText()),
+              Value.ofString("z" + createText())));
+    }
+    return file.build();
+  }
+
+  private String createText() {
+    return Long.toUnsignedString(random.nextLong(), 36);
+  }
+
+  @CanIgnoreReturnValue
+  private Accepted commitRecord(EnginePool pool, String name, LogRecord.Builder record) {
+    return RefusalException.requireAccepted(
+        awaitResult(
+            pool.submitCommit(
+                CommitRequest.newBuilder().setTable(name).setRecord(record).build())));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    scheduler.runFor(Duration.ofMillis(100));
+    assertThat(future).isDone();
+    return future.join();
+  }
+}
