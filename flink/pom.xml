@@ -167,8 +167,8 @@
             </goals>
             <configuration>
               <excludes>
-                <!-- Its savepoint is Flink 2.3's. -->
-                <exclude>StateVersionOneTest</exclude>
+                <!-- Their savepoints are Flink 2.3's. -->
+                <exclude>StateVersion*Test</exclude>
               </excludes>
               <reportNameSuffix>flink-${flink.other.version}</reportNameSuffix>
               <systemPropertyVariables>

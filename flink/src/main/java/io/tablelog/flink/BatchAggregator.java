@@ -6,12 +6,15 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.StreamSchemas;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
+import org.apache.flink.runtime.io.PullingAsyncDataInput.EndOfDataStatus;
+import org.apache.flink.runtime.io.network.partition.consumer.InputGate;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.runtime.state.StateSnapshotContext;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
@@ -35,13 +38,20 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
 
   private final SinkSettings settings;
   private final UUID sinkId;
+  private final String writerOperatorId;
+  private final boolean hasPeriodicCheckpoints;
   private transient @Nullable TableClient client;
   private transient @Nullable BatchSequence batches;
+  private transient @Nullable StateRecovery recovery;
+  private transient @Nullable LeaseRenewal renewal;
   private transient long lastCheckpointId;
 
-  BatchAggregator(SinkSettings settings, UUID sinkId) {
+  BatchAggregator(
+      SinkSettings settings, UUID sinkId, String writerOperatorId, boolean hasPeriodicCheckpoints) {
     this.settings = settings;
     this.sinkId = sinkId;
+    this.writerOperatorId = writerOperatorId;
+    this.hasPeriodicCheckpoints = hasPeriodicCheckpoints;
   }
 
   @Override
@@ -49,40 +59,76 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     super.initializeState(context);
     lastCheckpointId = context.getRestoredCheckpointId().orElse(0);
     client = TableClient.openTable(settings, TableConnection.DEFAULT_OWNER);
-    RunId runId = RunId.of(getRuntimeContext().getJobInfo().getJobId(), sinkId);
+    RunId runId =
+        RunId.of(getRuntimeContext().getJobInfo().getJobId(), sinkId)
+            .withWriterOperator(writerOperatorId);
+    recovery = new StateRecovery(client.table(), settings, runId);
     batches =
         new BatchSequence(
-            new StateRecovery(client.table(), settings, runId)
-                .recoverState(Iterables.getOnlyElement(getStoredState().get(), null)));
+            settings,
+            recovery.recoverState(Iterables.getOnlyElement(getStoredState().get(), null)));
+    renewal = new LeaseRenewal(client.table(), settings.leaseTimeout(), lease -> false);
   }
 
   @Override
   public void processElement(StreamRecord<CommittableMessage<WriteResult>> record) {
     if (record.getValue() instanceof CommittableWithLineage<WriteResult> message) {
       requireNonNull(batches).addResult(message.getCommittable());
+      requireNonNull(renewal).addLeases(message.getCommittable().retiredLeaseIds());
     }
   }
 
-  /** Flink aligns barriers inside a sink, so every writer's result has arrived. */
+  /** After an aligned barrier, every writer's result has arrived. */
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
+    if (!areBarriersAligned()) {
+      return;
+    }
+    if (haveWritersStopped()) {
+      requireNonNull(batches).retireActiveLeases();
+    }
     lastCheckpointId = checkpointId;
-    requireNonNull(batches).finishBatch(false).ifPresent(this::emitBatch);
+    emitBatches(requireNonNull(batches).finishBatch(false));
   }
 
+  /** Without periodic checkpoints, rows overtake a barrier unless the sources have stopped. */
+  private boolean areBarriersAligned() {
+    return hasPeriodicCheckpoints || haveWritersStopped();
+  }
+
+  /** A stop without draining calls no method of an operator, but it ends the task's input. */
+  private boolean haveWritersStopped() {
+    InputGate[] inputs = getContainingTask().getEnvironment().getAllInputGates();
+    return inputs.length > 0
+        && Arrays.stream(inputs)
+            .noneMatch(input -> input.hasReceivedEndOfData() == EndOfDataStatus.NOT_END_OF_DATA);
+  }
+
+  /**
+   * Without checkpoints, some releases of Flink commit only up to the restored checkpoint's id plus
+   * 1.
+   */
   @Override
   public void finish() {
     lastCheckpointId++;
-    requireNonNull(batches).finishBatch(true).ifPresent(this::emitBatch);
+    requireNonNull(batches).retireLeases(requireNonNull(recovery).findOwnLeases());
+    emitBatches(batches.finishBatch(true));
   }
 
   @SuppressWarnings("deprecation") // Flink 1.20 has no other constructor of CommittableSummary.
-  private void emitBatch(PendingBatch batch) {
-    if (!batch.content().files().isEmpty()) {
+  private void emitBatches(List<PendingBatch> finished) {
+    if (finished.isEmpty()) {
+      return;
+    }
+    if (finished.stream().anyMatch(batch -> !batch.content().files().isEmpty())) {
       checkSchema();
     }
-    output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, lastCheckpointId, 1, 1, 0)));
-    output.collect(new StreamRecord<>(new CommittableWithLineage<>(batch, lastCheckpointId, 0)));
+    int count = finished.size();
+    output.collect(
+        new StreamRecord<>(new CommittableSummary<>(0, 1, lastCheckpointId, count, count, 0)));
+    for (PendingBatch batch : finished) {
+      output.collect(new StreamRecord<>(new CommittableWithLineage<>(batch, lastCheckpointId, 0)));
+    }
   }
 
   private void checkSchema() {
@@ -99,7 +145,10 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   @Override
   public void snapshotState(StateSnapshotContext context) throws Exception {
     super.snapshotState(context);
-    getStoredState().update(List.of(requireNonNull(batches).getState()));
+    getStoredState()
+        .update(
+            List.of(
+                areBarriersAligned() ? requireNonNull(batches).getState() : SinkState.UNALIGNED));
   }
 
   private ListState<SinkState> getStoredState() throws Exception {
@@ -111,6 +160,9 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
 
   @Override
   public void close() throws Exception {
+    if (renewal != null) {
+      renewal.close();
+    }
     if (client != null) {
       client.close();
     }

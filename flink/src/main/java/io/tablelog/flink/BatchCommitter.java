@@ -2,17 +2,22 @@ package io.tablelog.flink;
 
 import static io.tablelog.flink.JobFailures.createPermanentFailure;
 
+import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.LeaseClosedException;
-import io.tablelog.client.SourceIdMismatchException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.file.FileList;
 import io.tablelog.parquet.store.Transfers;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +31,22 @@ import org.slf4j.LoggerFactory;
 final class BatchCommitter implements Committer<PendingBatch> {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCommitter.class);
 
+  private static final Duration RELEASE_RETRY_PERIOD = Duration.ofSeconds(5);
+
   private final SinkSettings settings;
+  private final RunId submissionId;
   private final Supplier<TableClient> openClient;
+  private final Set<Long> unreleasedLeaseIds = ConcurrentHashMap.newKeySet();
+  private @Nullable PeriodicTask releaseRetry;
   // Opened on demand, because only one subtask receives new batches.
   private @Nullable TableClient client;
   private boolean hasCommitted;
   private boolean isFormerWriterIdTaken;
 
-  BatchCommitter(SinkSettings settings, Supplier<TableClient> openClient) {
+  /** {@code submissionId} is the id of the run, before {@link RunId#withWriterOperator}. */
+  BatchCommitter(SinkSettings settings, RunId submissionId, Supplier<TableClient> openClient) {
     this.settings = settings;
+    this.submissionId = submissionId;
     this.openClient = openClient;
   }
 
@@ -44,17 +56,15 @@ final class BatchCommitter implements Committer<PendingBatch> {
       PendingBatch batch = request.getCommittable();
       StateRecovery.checkTableId(batch.tableId(), settings);
       try {
-        FileList files = batch.content().files();
-        if (!files.isEmpty() && commitFiles(files, batch.id()).duplicate()) {
+        if (batch.isFence()) {
+          commitFence(batch);
+        } else if (!batch.content().files().isEmpty() && commitFiles(batch).duplicate()) {
           request.signalAlreadyCommitted();
         }
         releaseLeases(batch.content().retiredLeaseIds());
       } catch (CommitOutcomeUnknownException e) {
         LOG.warn("The commit of {} to {} will be repeated", batch.id(), settings.connection(), e);
         request.retryLater();
-      } catch (SourceIdMismatchException e) {
-        throw createPermanentFailure(
-            StateRecovery.describeNewerBatches(batch.id(), e.getOriginalVersion(), settings), e);
       } catch (LeaseClosedException e) {
         throw createPermanentFailure(
             describeFailure(
@@ -67,21 +77,85 @@ final class BatchCommitter implements Committer<PendingBatch> {
     }
   }
 
-  private Committed commitFiles(FileList files, BatchId id) {
+  private Committed commitFiles(PendingBatch batch) {
+    BatchId id = batch.id();
     if (!hasCommitted) {
       checkPredecessor(id);
+      if (loadTable().findBatch(id).isEmpty()) {
+        checkNotUndone(batch);
+      }
     }
+    FileList files = batch.content().files();
     Committed committed =
         settings.replacesWriterId(id.writerId())
             ? commitFilesOfFormerWriter(files, id)
-            : loadTable().commitFiles(files, id);
-    hasCommitted = true;
+            : commitOrFail(files, id);
+    hasCommitted |= !committed.duplicate();
     return committed;
   }
 
+  /**
+   * Flink commits restored batches while the aggregator is still checking its state. A commit after
+   * an undone batch would hide the table's restore from that check, and from every later one.
+   */
+  private void checkNotUndone(PendingBatch batch) {
+    if (!settings.allowsUndoneBatches() && !isOfThisSubmission(batch)) {
+      new StateRecovery(loadTable(), settings, submissionId).checkNotUndone(batch.id());
+    }
+  }
+
+  private boolean isOfThisSubmission(PendingBatch batch) {
+    Set<Long> leaseIds = batch.content().collectUsedLeaseIds();
+    return batch.id().sourceId().startsWith(submissionId.formatFenceSourceId())
+        || loadTable().getLeases().stream()
+            .anyMatch(lease -> leaseIds.contains(lease.id()) && submissionId.ownsLease(lease));
+  }
+
+  /** Its own operation keeps any other job from taking a fence for the duplicate of an append. */
+  private void commitFence(PendingBatch fence) {
+    if (isFormerWriterIdTaken || lacksPredecessor(fence.id())) {
+      return;
+    }
+    checkNotUndone(fence);
+    try (Append append = loadTable().beginAppend()) {
+      append.setOperation("change writer id");
+      append.commitBatch(fence.id());
+    } catch (BatchReusedException e) {
+      LOG.debug("Another commit has already made the state before {} outdated", fence.id(), e);
+    }
+  }
+
+  private Committed commitOrFail(FileList files, BatchId id) {
+    return tryCommit(files, id)
+        .orElseThrow(
+            () ->
+                createPermanentFailure(
+                    StateRecovery.describeNewerBatches(
+                        id, loadTable().findBatch(id).orElseThrow().version(), settings)));
+  }
+
+  /** Returns nothing if other work has the batch's number. */
+  private Optional<Committed> tryCommit(FileList files, BatchId id) {
+    try {
+      // The log also reports a duplicate if the original has no source id, unlike every batch of a
+      // sink.
+      return Optional.of(loadTable().commitFiles(files, id))
+          .filter(
+              committed ->
+                  !committed.duplicate()
+                      || loadTable().findBatch(id).orElseThrow().batch().equals(id));
+    } catch (BatchReusedException e) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean lacksPredecessor(BatchId id) {
+    return id.batchNumber() > 0
+        && loadTable().findBatch(BatchId.of(id.writerId(), id.batchNumber() - 1)).isEmpty();
+  }
+
   private void checkPredecessor(BatchId id) {
-    if (id.batchNumber() > 0
-        && loadTable().findBatch(BatchId.of(id.writerId(), id.batchNumber() - 1)).isEmpty()) {
+    if (lacksPredecessor(id)) {
       throw createPermanentFailure(
           describeFailure(
               id,
@@ -94,26 +168,37 @@ final class BatchCommitter implements Committer<PendingBatch> {
    * which it may have landed already, unless another job has taken that writer's numbers.
    */
   private Committed commitFilesOfFormerWriter(FileList files, BatchId id) {
-    if (!isFormerWriterIdTaken) {
-      try {
-        return loadTable().commitFiles(files, id);
-      } catch (SourceIdMismatchException e) {
-        isFormerWriterIdTaken = true;
-      }
-    }
-    return loadTable().commitFiles(files, BatchId.of(id.sourceId(), id.batchNumber()));
+    Optional<Committed> committed = isFormerWriterIdTaken ? Optional.empty() : tryCommit(files, id);
+    isFormerWriterIdTaken = committed.isEmpty();
+    return committed.orElseGet(
+        () -> commitOrFail(files, BatchId.of(id.sourceId(), id.batchNumber())));
   }
 
-  /** A lease that stays open only delays cleanup, so a failure does not fail the job. */
+  /** A lease that stays open only delays cleanup, so a failure is retried in the background. */
   private void releaseLeases(List<Long> leaseIds) {
-    try {
-      leaseIds.stream()
-          .map(loadTable().getAsync()::releaseLease)
-          .toList()
-          .forEach(Transfers::awaitResult);
-    } catch (TablelogException e) {
-      LOG.warn("The leases {} of {} are left to expire", leaseIds, settings.connection(), e);
+    Table table = loadTable();
+    unreleasedLeaseIds.addAll(leaseIds);
+    if (releaseRetry == null) {
+      releaseRetry =
+          new PeriodicTask(
+              "lease-release",
+              RELEASE_RETRY_PERIOD,
+              () -> sendReleases(table, List.copyOf(unreleasedLeaseIds)));
     }
+    try {
+      sendReleases(table, leaseIds);
+    } catch (TablelogException e) {
+      LOG.warn(
+          "The release of the leases {} of {} will be repeated",
+          leaseIds,
+          settings.connection(),
+          e);
+    }
+  }
+
+  private void sendReleases(Table table, List<Long> leaseIds) {
+    leaseIds.stream().map(table.getAsync()::releaseLease).toList().forEach(Transfers::awaitResult);
+    leaseIds.forEach(unreleasedLeaseIds::remove);
   }
 
   private String describeFailure(BatchId id, @Nullable String explanation) {
@@ -130,6 +215,9 @@ final class BatchCommitter implements Committer<PendingBatch> {
 
   @Override
   public void close() {
+    if (releaseRetry != null) {
+      releaseRetry.close();
+    }
     if (client != null) {
       client.close();
     }

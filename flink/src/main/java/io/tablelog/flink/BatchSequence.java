@@ -3,10 +3,8 @@ package io.tablelog.flink;
 import io.tablelog.client.BatchId;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
-import io.tablelog.core.file.Upload;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,9 +15,12 @@ import java.util.TreeSet;
 final class BatchSequence {
   private final List<DataFile> files = new ArrayList<>();
   private final Set<Long> retiredLeaseIds = new TreeSet<>();
+  private final Set<Long> activeLeaseIds = new TreeSet<>();
+  private final SinkSettings settings;
   private SinkState state;
 
-  BatchSequence(SinkState state) {
+  BatchSequence(SinkSettings settings, SinkState state) {
+    this.settings = settings;
     this.state = state;
   }
 
@@ -29,40 +30,66 @@ final class BatchSequence {
 
   void addResult(WriteResult result) {
     files.addAll(result.files());
-    retiredLeaseIds.addAll(result.retiredLeaseIds());
+    activeLeaseIds.addAll(result.collectUsedLeaseIds());
+    retireLeases(result.retiredLeaseIds());
   }
 
-  /** Returns the results since the last call, which must include one of every running writer. */
-  Optional<PendingBatch> finishBatch(boolean isEndOfInput) {
+  /** Lets the next batch release {@code leaseIds}. */
+  void retireLeases(List<Long> leaseIds) {
+    retiredLeaseIds.addAll(leaseIds);
+    leaseIds.forEach(activeLeaseIds::remove);
+  }
+
+  /** Retires the leases of this attempt, whose writers have stopped. */
+  void retireActiveLeases() {
+    retireLeases(List.copyOf(activeLeaseIds));
+  }
+
+  /**
+   * Returns the results since the last call, which must include one of every running writer. A
+   * fence precedes the first batch of a new writer id.
+   */
+  List<PendingBatch> finishBatch(boolean isEndOfInput) {
+    List<PendingBatch> batches = new ArrayList<>();
     BatchId id = state.nextBatch();
     FileList batchFiles = FileList.of(files);
     files.clear();
-    // Until this batch takes its number, a savepoint of an earlier attempt may hold other files
+    // Until this batch takes its number, an earlier attempt may still be running, or its savepoint
+    // may hold other files
     // under that number, and need their leases.
-    if (!batchFiles.isEmpty() || isEndOfInput) {
-      retireAbandonedLeases(batchFiles);
-      long nextNumber = id.batchNumber() + (batchFiles.isEmpty() ? 0 : 1);
+    if (!batchFiles.isEmpty()) {
+      if (settings.replacesWriterId(id.writerId())) {
+        batches.add(
+            new PendingBatch(
+                state.tableId(),
+                id.withSourceId(state.runId().formatFenceSourceId()),
+                new WriteResult(FileList.EMPTY, List.of())));
+        id = settings.resolveNextBatch(id);
+      }
+      retireAbandonedLeases();
       state =
           new SinkState(
-              state.tableId(), state.runId(), BatchId.of(id.writerId(), nextNumber), List.of());
+              state.tableId(),
+              state.runId(),
+              BatchId.of(id.writerId(), id.batchNumber() + 1),
+              List.of());
     }
-    if (batchFiles.isEmpty() && retiredLeaseIds.isEmpty()) {
-      return Optional.empty();
+    if (!batchFiles.isEmpty() || !retiredLeaseIds.isEmpty()) {
+      WriteResult content = new WriteResult(batchFiles, List.copyOf(retiredLeaseIds));
+      retiredLeaseIds.clear();
+      String sourceId =
+          isEndOfInput
+              ? computeFinalSourceId(batchFiles)
+              : PendingBatch.computeSourceId(batchFiles);
+      batches.add(new PendingBatch(state.tableId(), id.withSourceId(sourceId), content));
     }
-    WriteResult content = new WriteResult(batchFiles, List.copyOf(retiredLeaseIds));
-    retiredLeaseIds.clear();
-    String sourceId =
-        isEndOfInput ? computeFinalSourceId(batchFiles) : PendingBatch.computeSourceId(batchFiles);
-    return Optional.of(new PendingBatch(state.tableId(), id.withSourceId(sourceId), content));
+    return batches;
   }
 
   /** A running writer may have opened its lease before recovery listed it; it then has a file. */
-  private void retireAbandonedLeases(FileList firstFiles) {
-    Set<Long> abandonedLeaseIds = new TreeSet<>(state.abandonedLeaseIds());
-    for (DataFile file : firstFiles) {
-      abandonedLeaseIds.remove(Upload.parseKey(file.getPath()).orElseThrow().leaseId());
-    }
-    retiredLeaseIds.addAll(abandonedLeaseIds);
+  private void retireAbandonedLeases() {
+    retireLeases(
+        state.abandonedLeaseIds().stream().filter(id -> !activeLeaseIds.contains(id)).toList());
   }
 
   /** Every attempt of a run writes the rest of the input to other files, but it is one batch. */

@@ -1,5 +1,10 @@
 package io.tablelog.flink;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
 import io.tablelog.parquet.write.TableWriter;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -11,12 +16,15 @@ import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.runtime.jobgraph.OperatorID;
+import org.apache.flink.runtime.metrics.scope.ScopeFormat;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.types.Row;
+import org.jspecify.annotations.Nullable;
 
 /** The sink's topology: parallel writers, one {@link BatchAggregator}, and the committer. */
 final class CommittingSink extends TablelogSink
@@ -24,23 +32,43 @@ final class CommittingSink extends TablelogSink
         SupportsPreCommitTopology<WriteResult, PendingBatch> {
   private static final long serialVersionUID = 1;
 
-  private final SinkSettings settings;
   private final boolean receivesBatches;
   private final UUID sinkId = UUID.randomUUID();
+  private transient @Nullable SqlWriterIds unassignedWriterIds;
 
-  /** {@code receivesBatches} states that the input is the output of a {@link BatchingOperator}. */
-  CommittingSink(SinkSettings settings, boolean receivesBatches) {
+  // These are final once Flink has built the job's graph, before it serializes the sink.
+  private SinkSettings settings;
+  private boolean isBatchMode;
+
+  /** Creates a sink of the DataStream API. */
+  CommittingSink(SinkSettings settings) {
     this.settings = settings;
-    this.receivesBatches = receivesBatches;
+    this.receivesBatches = false;
+  }
+
+  /** Creates a sink for the output of a {@link BatchingOperator}. */
+  CommittingSink(SinkSettings settings, SqlWriterIds writerIds) {
+    this.settings = settings;
+    this.receivesBatches = true;
+    this.unassignedWriterIds = writerIds;
   }
 
   @Override
   public SinkWriter<Row> createWriter(WriterInitContext context) {
-    RunId runId = RunId.of(context.getJobInfo().getJobId(), sinkId);
-    return new TablelogSinkWriter(
-        TableClient.openTable(settings, runId.formatLeaseOwner()),
-        settings,
-        receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
+    RunId runId =
+        RunId.of(context.getJobInfo().getJobId(), sinkId)
+            .withWriterOperator(
+                requireNonNull(
+                    context.metricGroup().getAllVariables().get(ScopeFormat.SCOPE_OPERATOR_ID)));
+    TablelogSinkWriter writer =
+        new TablelogSinkWriter(
+            TableClient.openTable(settings, runId.formatLeaseOwner()),
+            settings,
+            receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
+    if (isBatchMode) {
+      writer.renewLeasesOfRun(runId, settings.leaseTimeout());
+    }
+    return writer;
   }
 
   private BiConsumer<TableWriter, Row> createRowConsumer(WriterInitContext context) {
@@ -62,30 +90,55 @@ final class CommittingSink extends TablelogSink
   public DataStream<CommittableMessage<PendingBatch>> addPreCommitTopology(
       DataStream<CommittableMessage<WriteResult>> results) {
     SubmissionChecks.checkJob(results, settings);
-    // The writers of all uses of one sink label their leases alike. Its aggregators then take other
-    // ids, so that they share no writer id and release none of each other's leases.
-    UUID aggregatorId = countUses(results) > 1 ? UUID.randomUUID() : sinkId;
+    isBatchMode = SubmissionChecks.isBatchMode(results);
+    if (unassignedWriterIds != null) {
+      settings = unassignedWriterIds.assignWriterId(settings);
+      unassignedWriterIds = null;
+    }
+    checkArgument(
+        receivesBatches || countUses(results) <= 1,
+        "Several sinks of the job write to %s with writerId=%s. Each needs its own writer id",
+        settings.connection(),
+        settings.writerId());
     return results
         .global()
         .transform(
             "Tablelog batch",
             CommittableMessageTypeInfo.of(PendingBatch.Serializer::new),
-            new BatchAggregator(settings, aggregatorId))
+            new BatchAggregator(
+                settings,
+                sinkId,
+                computeWriterOperatorId(results),
+                results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled()))
         .uid("tablelog-batch")
         .forceNonParallel()
         .global();
   }
 
+  /** Flink derives an operator's id from its uid, in a way that savepoints keep from changing. */
+  private static String computeWriterOperatorId(DataStream<?> results) {
+    String uid = results.getTransformation().getInputs().get(0).getUid();
+    checkArgument(uid != null, "The Tablelog sink requires a uid: stream.sinkTo(sink).uid(...)");
+    return new OperatorID(Hashing.murmur3_128().hashString(uid, UTF_8).asBytes()).toString();
+  }
+
+  /** Counts the job's sinks that have this one's table and explicit writer id. */
   private long countUses(DataStream<?> stream) {
     return stream.getExecutionEnvironment().getTransformations().stream()
-        .filter(node -> node instanceof SinkTransformation<?, ?> sink && equals(sink.getSink()))
+        .filter(
+            node ->
+                node instanceof SinkTransformation<?, ?> sink
+                    && sink.getSink() instanceof CommittingSink other
+                    && settings.sharesWriterId(other.settings))
         .count();
   }
 
   @Override
   public Committer<PendingBatch> createCommitter(CommitterInitContext context) {
     return new BatchCommitter(
-        settings, () -> TableClient.openTable(settings, TableConnection.DEFAULT_OWNER));
+        settings,
+        RunId.of(context.getJobInfo().getJobId(), sinkId),
+        () -> TableClient.openTable(settings, TableConnection.DEFAULT_OWNER));
   }
 
   @Override

@@ -6,9 +6,13 @@ import io.tablelog.core.schema.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Assigns the fields of a Flink row, or of its type, to the fields of a table or struct. */
 final class FieldMatching {
+  private static final Pattern DEFAULT_NAME = Pattern.compile("[fF][0-9]+");
+
   private FieldMatching() {}
 
   /**
@@ -18,14 +22,10 @@ final class FieldMatching {
    */
   static void matchNames(
       List<Field> fields, Collection<String> names, ObjIntConsumer<String> consumer) {
-    boolean isPositional = areDefaultNames(names) && Field.findByName(fields, "f0").isEmpty();
-    if (isPositional) {
-      checkFieldCount(fields, names.size());
-    }
     boolean[] isMatched = new boolean[fields.size()];
     int index = -1;
     for (String name : names) {
-      index = isPositional ? index + 1 : findIndex(fields, name, index + 1);
+      index = findIndex(fields, name, index + 1);
       checkArgument(
           !isMatched[index], "A row has two fields named '%s' that differ only in case", name);
       isMatched[index] = true;
@@ -36,6 +36,22 @@ final class FieldMatching {
   static void checkFieldCount(List<Field> fields, int fieldCount) {
     checkArgument(
         fieldCount == fields.size(), "A row has %s fields; expected %s", fieldCount, fields);
+  }
+
+  /**
+   * Returns whether {@code names} are Flink's defaults, and no such name contradicts its position
+   * in {@code fields}.
+   */
+  static boolean isPositional(List<Field> fields, Collection<String> names) {
+    return areDefaultNames(names)
+        && Field.findByName(fields, "f0").isEmpty()
+        && IntStream.range(0, fields.size())
+            .noneMatch(index -> hasOtherDefaultName(fields.get(index), index));
+  }
+
+  private static boolean hasOtherDefaultName(Field field, int index) {
+    return DEFAULT_NAME.matcher(field.name()).matches()
+        && !field.name().equalsIgnoreCase("f" + index);
   }
 
   /** Types.ROW names the fields of positional rows f0, f1 and so on. */

@@ -10,11 +10,22 @@ import org.apache.flink.core.memory.DataOutputSerializer;
 
 /**
  * The writers' results of one checkpoint, with the batch id that makes their commit idempotent. A
- * batch without files only releases leases, and does not consume its number.
+ * batch without files only releases leases, and does not consume its number, unless it {@link
+ * #isFence}.
  *
  * @param tableId empty in state of version 1
  */
 record PendingBatch(String tableId, BatchId id, WriteResult content) {
+  static final String FENCE_SOURCE_PREFIX = "flink-fence-";
+
+  /**
+   * Returns whether this batch takes the next number of a former writer id, which makes all state
+   * of that id outdated.
+   */
+  boolean isFence() {
+    return id.sourceId().startsWith(FENCE_SOURCE_PREFIX);
+  }
+
   /**
    * Returns a source id that identifies {@code files}. A replay of their batch is a duplicate, but
    * other rows under the same number, which a second copy of the job produces, are an error.

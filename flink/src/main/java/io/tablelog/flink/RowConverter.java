@@ -58,6 +58,9 @@ final class RowConverter {
     if (names == null) {
       FieldMatching.checkFieldCount(fields, row.getArity());
       Arrays.setAll(values, row::getField);
+    } else if (FieldMatching.isPositional(fields, names)) {
+      FieldMatching.checkFieldCount(fields, names.size());
+      Arrays.setAll(values, index -> row.getField("f" + index));
     } else {
       FieldMatching.matchNames(fields, names, (name, index) -> values[index] = row.getField(name));
     }

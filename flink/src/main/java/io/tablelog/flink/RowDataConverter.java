@@ -40,6 +40,7 @@ final class RowDataConverter {
 
   private record SqlField(
       int index,
+      LogicalType type,
       DirectCopy copy,
       int precision,
       RowData.FieldGetter getter,
@@ -62,6 +63,7 @@ final class RowDataConverter {
           sources[columnIndex] =
               new SqlField(
                   index,
+                  sqlType,
                   copy,
                   precision,
                   RowData.createFieldGetter(sqlType, index),
@@ -77,11 +79,21 @@ final class RowDataConverter {
       if (source == null || row.isNullAt(source.index())) {
         target.appendObject(RowConverter.convertValue(batch.getFields().get(index), null));
       } else if (!tryCopyValue(row, source, target)) {
-        Object value = source.converter().toExternal(source.getter().getFieldOrNull(row));
-        target.appendObject(RowConverter.convertValue(batch.getFields().get(index), value));
+        target.appendObject(convertValue(batch.getFields().get(index), source, row));
       }
     }
     batch.finishRows(1);
+  }
+
+  private static @Nullable Object convertValue(Field column, SqlField source, RowData row) {
+    Object value = source.getter().getFieldOrNull(row);
+    try {
+      SqlValueChecks.checkValue(source.type(), value);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "Cannot write column '%s': %s".formatted(column, e.getMessage()), e);
+    }
+    return RowConverter.convertValue(column, source.converter().toExternal(value));
   }
 
   private static DirectCopy chooseCopy(LogicalType sqlType, Type type) {
@@ -139,8 +151,8 @@ final class RowDataConverter {
   }
 
   private static boolean tryCopyString(BinaryStringData text, BinaryVector target) {
-    // Flink would encode an unpaired surrogate of a Java string as '?'.
-    if (text.getBinarySection() == null) {
+    // Flink encodes an unpaired surrogate as '?', but keeps the Java string beside those bytes.
+    if (text.getJavaObject() != null) {
       return false;
     }
     byte[] bytes = text.toBytes();

@@ -14,6 +14,14 @@ record RunId(String text) {
     return new RunId(jobId + "/" + sinkId);
   }
 
+  /**
+   * Narrows this id to the stream whose writers have {@code writerOperatorId}; a sink may have
+   * several.
+   */
+  RunId withWriterOperator(String writerOperatorId) {
+    return new RunId(text + "/" + writerOperatorId);
+  }
+
   String formatLeaseOwner() {
     return "flink job " + text;
   }
@@ -25,5 +33,10 @@ record RunId(String text) {
   /** Returns the start of the source id of the batch that ends this run's input. */
   String formatFinalSourcePrefix() {
     return "flink-end-" + text + "-rows-";
+  }
+
+  /** Returns the source id with which this run ends a former writer id. */
+  String formatFenceSourceId() {
+    return PendingBatch.FENCE_SOURCE_PREFIX + text;
   }
 }

@@ -1,5 +1,8 @@
 package io.tablelog.flink;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.client.BatchId;
 import io.tablelog.core.schema.TableDefinition;
 import java.io.Serializable;
 import java.time.Duration;
@@ -33,5 +36,17 @@ record SinkSettings(
   /** Returns whether the user has set another writer id than {@code storedWriterId}. */
   boolean replacesWriterId(String storedWriterId) {
     return writerId != null && !writerId.equals(storedWriterId);
+  }
+
+  /** Returns the id of the next batch with rows. A new writer id counts from 0. */
+  BatchId resolveNextBatch(BatchId storedNextBatch) {
+    return replacesWriterId(storedNextBatch.writerId())
+        ? BatchId.of(requireNonNull(writerId), 0)
+        : storedNextBatch;
+  }
+
+  /** Returns whether two sinks with these settings would commit under one writer id. */
+  boolean sharesWriterId(SinkSettings other) {
+    return writerId != null && writerId.equals(other.writerId) && tableId.equals(other.tableId);
   }
 }

@@ -19,6 +19,12 @@ record SinkState(String tableId, RunId runId, BatchId nextBatch, List<Long> aban
   /** The version of this state and of {@link PendingBatch}. */
   static final int VERSION = 2;
 
+  /**
+   * Marks a snapshot that cannot be restored. No table has this id, so every release refuses it.
+   */
+  static final SinkState UNALIGNED =
+      new SinkState("unaligned", RunId.UNKNOWN, BatchId.of("unaligned", 0), List.of());
+
   static void checkVersion(int version) {
     checkArgument(
         version <= VERSION,

@@ -79,7 +79,7 @@ final class SqlSink implements DynamicTableSink {
     return new DataStream<>(
             rows.getExecutionEnvironment(),
             new PartitionTransformation<>(batches.getTransformation(), new WriterSelector()))
-        .sinkTo(new CommittingSink(ownSettings, /* receivesBatches= */ true))
+        .sinkTo(new CommittingSink(ownSettings, SqlWriterIds.getForNextJob()))
         .uid(planUid.orElse("tablelog-" + sqlTableName + suffix));
   }
 

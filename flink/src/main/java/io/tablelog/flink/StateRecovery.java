@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 record StateRecovery(Table table, SinkSettings settings, RunId runId) {
   /** Returns the state with which the attempt starts, or fails the job if rows would be inexact. */
   SinkState recoverState(@Nullable SinkState restored) {
+    if (SinkState.UNALIGNED.equals(restored)) {
+      throw createPermanentFailure(
+          ("The state was taken from a running job without execution.checkpointing.interval, so Flink did not align it, and it would write rows"
+                  + " to %s twice. That run has committed none of its rows unless it finished. Start from where that run started")
+              .formatted(settings.connection()));
+    }
     if (restored != null) {
       checkTableId(restored.tableId(), settings);
       // A restore of the table under a running job is deliberate, so a failover does not object.
@@ -22,11 +28,8 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
         checkNotUndone(restored.nextBatch());
       }
     }
-    SinkState previous =
-        restored == null || settings.replacesWriterId(restored.nextBatch().writerId())
-            ? createInitialState()
-            : restored;
-    checkNotCommitted(previous.nextBatch());
+    SinkState previous = restored == null ? createInitialState() : restored;
+    checkNotCommitted(settings.resolveNextBatch(previous.nextBatch()));
     return new SinkState(
         settings.tableId(), runId, previous.nextBatch(), findAbandonedLeases(previous));
   }
@@ -45,7 +48,7 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
   }
 
   /** The sources continue after the batches before {@code nextBatch}, so the table needs them. */
-  private void checkNotUndone(BatchId nextBatch) {
+  void checkNotUndone(BatchId nextBatch) {
     CommittedBatch last = findLastBatchBefore(nextBatch).orElse(null);
     if (last != null && table.findUndoingRestore(last.version()).isPresent()) {
       throw createPermanentFailure(
@@ -69,11 +72,17 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
   }
 
   private void checkNotCommitted(BatchId nextBatch) {
-    CommittedBatch committed = table.findBatch(nextBatch).orElse(null);
+    CommittedBatch committed =
+        table
+            .findBatch(nextBatch)
+            .or(() -> table.findLastBatch(nextBatch.writerId()))
+            .filter(found -> found.batch().batchNumber() >= nextBatch.batchNumber())
+            .orElse(null);
     // Without checkpoints, a failover after the commit repeats the input, which is a duplicate.
     if (committed != null
         && !committed.batch().sourceId().startsWith(runId.formatFinalSourcePrefix())) {
-      throw createPermanentFailure(describeNewerBatches(nextBatch, committed.version(), settings));
+      throw createPermanentFailure(
+          describeNewerBatches(committed.batch(), committed.version(), settings));
     }
   }
 
@@ -82,6 +91,11 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
             + " latest checkpoint or savepoint of that writer; if it has finished, its rows are all there. Set a new writer id only"
             + " for other input, or after removing the rows that the writer committed from that version on")
         .formatted(settings.connection(), batch.batchNumber(), batch.writerId(), version);
+  }
+
+  /** Returns the open leases of all attempts of this run. */
+  List<Long> findOwnLeases() {
+    return table.getLeases().stream().filter(runId::ownsLease).map(LeaseInfo::id).toList();
   }
 
   private List<Long> findAbandonedLeases(SinkState previous) {

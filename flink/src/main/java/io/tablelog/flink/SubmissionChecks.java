@@ -2,7 +2,6 @@ package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -24,7 +23,12 @@ final class SubmissionChecks {
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
     ReadableConfig configuration = environment.getConfiguration();
     FileSystemSettings.checkSettingsApplied(configuration, settings.connection());
-    if (configuration.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH) {
+    if (isBatchMode(input)) {
+      checkArgument(
+          configuration.getOptional(StateRecoveryOptions.SAVEPOINT_PATH).isEmpty(),
+          "In batch mode, Flink ignores %s, so the Tablelog sink would write the committed rows again. Resume with %s=STREAMING",
+          StateRecoveryOptions.SAVEPOINT_PATH.key(),
+          ExecutionOptions.RUNTIME_MODE.key());
       return;
     }
     if (environment.getCheckpointConfig().isCheckpointingEnabled()) {
@@ -56,10 +60,29 @@ final class SubmissionChecks {
         StateRecoveryOptions.SAVEPOINT_IGNORE_UNCLAIMED_STATE.key());
   }
 
+  /**
+   * {@code AUTOMATIC} selects batch mode if every source of the job declares that it is bounded.
+   */
+  static boolean isBatchMode(DataStream<?> input) {
+    StreamExecutionEnvironment environment = input.getExecutionEnvironment();
+    return switch (environment.getConfiguration().get(ExecutionOptions.RUNTIME_MODE)) {
+      case BATCH -> true;
+      case STREAMING -> false;
+      case AUTOMATIC ->
+          environment.getTransformations().stream()
+              .flatMap(node -> node.getTransitivePredecessors().stream())
+              .noneMatch(SubmissionChecks::declaresUnboundedness);
+    };
+  }
+
+  private static boolean declaresUnboundedness(Transformation<?> transformation) {
+    return transformation instanceof WithBoundedness source
+        && source.getBoundedness() != Boundedness.BOUNDED;
+  }
+
   /** Flink declares an input format, such as that of SQL's VALUES, unbounded although it ends. */
   private static boolean isUnboundedSource(Transformation<?> transformation) {
-    return transformation instanceof WithBoundedness source
-        && source.getBoundedness() != Boundedness.BOUNDED
+    return declaresUnboundedness(transformation)
         && !(transformation instanceof LegacySourceTransformation<?> legacy
             && legacy.getOperatorFactory() instanceof InputFormatOperatorFactory);
   }

@@ -124,7 +124,7 @@ public abstract class TablelogSink implements Sink<Row> {
 
     /** Reads the table's schema, which the job uses until it is submitted again. */
     public TablelogSink build() {
-      return new CommittingSink(loadSettings(), /* receivesBatches= */ false);
+      return new CommittingSink(loadSettings());
     }
 
     SinkSettings loadSettings() {

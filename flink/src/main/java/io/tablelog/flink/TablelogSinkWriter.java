@@ -5,6 +5,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,6 +23,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
   private final BiConsumer<TableWriter, Row> writeRecord;
   private final WriterLease lease;
   private @Nullable TableWriter files;
+  private @Nullable LeaseRenewal renewal;
   private boolean isEndOfInput;
 
   /** Takes ownership of {@code client}. */
@@ -33,6 +35,11 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
     this.lease = new WriterLease(client.table(), settings.leaseTimeout());
   }
 
+  /** In batch mode, the writers are the only tasks of the sink that run until the last one ends. */
+  void renewLeasesOfRun(RunId runId, Duration leaseTimeout) {
+    renewal = new LeaseRenewal(client.table(), leaseTimeout, runId::ownsLease);
+  }
+
   @Override
   public void write(Row row, Context context) throws IOException {
     if (files == null) {
@@ -42,6 +49,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
               client.table().getObjectStore(),
               lease::allocatePath,
               WriterOptions.DEFAULT);
+      files.shareMemoryLimit();
     }
     writeRecord.accept(files, row);
   }
@@ -49,6 +57,10 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
   @Override
   public void flush(boolean endOfInput) {
     isEndOfInput = endOfInput;
+    if (renewal != null) {
+      // Each of many writers in succession may end before its first periodic renewal.
+      renewal.renewLeases();
+    }
   }
 
   @Override
@@ -65,6 +77,9 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
   @Override
   public void close() throws IOException {
     try (client) {
+      if (renewal != null) {
+        renewal.close();
+      }
       if (files != null) {
         files.close();
       }

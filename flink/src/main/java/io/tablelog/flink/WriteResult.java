@@ -2,8 +2,11 @@ package io.tablelog.flink;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Upload;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
@@ -17,6 +20,13 @@ import org.apache.flink.core.memory.DataOutputSerializer;
  */
 record WriteResult(FileList files, List<Long> retiredLeaseIds) {
   static final ListSerializer<Long> LEASE_IDS = new ListSerializer<>(LongSerializer.INSTANCE);
+
+  /** Returns the leases under which the files were uploaded. */
+  Set<Long> collectUsedLeaseIds() {
+    return files.stream()
+        .map(file -> Upload.parseKey(file.getPath()).orElseThrow().leaseId())
+        .collect(Collectors.toSet());
+  }
 
   /** Writes this result, which must be the last value in {@code output}. */
   void writeTo(DataOutputSerializer output) throws IOException {

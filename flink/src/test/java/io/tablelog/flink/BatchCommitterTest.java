@@ -3,28 +3,32 @@ package io.tablelog.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.DurableLease;
+import io.tablelog.core.file.FileList;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.connector.sink2.Committer.CommitRequest;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class BatchCommitterTest extends SequenceJobFixture {
   private static final RunId RUN_ID = new RunId("run");
 
   /** Runs one attempt of a job without checkpoints, up to its commit. */
   private PendingBatch writeWholeInput(RunId runId, long rowCount) throws IOException {
+    SinkSettings settings = createSink().setWriterId("w").loadSettings();
     BatchSequence batches =
-        new BatchSequence(
-            new StateRecovery(table, createSink().setWriterId("w").loadSettings(), runId)
-                .recoverState(null));
+        new BatchSequence(settings, new StateRecovery(table, settings, runId).recoverState(null));
     try (TablelogSinkWriter writer = createWriter(createSink())) {
       for (long id = 0; id < rowCount; id++) {
         writer.write(Row.of(id, "a"), null);
@@ -32,14 +36,16 @@ class BatchCommitterTest extends SequenceJobFixture {
       writer.flush(true);
       batches.addResult(finishBatch(writer));
     }
-    return batches.finishBatch(true).orElseThrow();
+    return Iterables.getOnlyElement(batches.finishBatch(true));
   }
 
   /** Returns the committer's signals to Flink, which takes their absence for success. */
   private List<String> commitBatch(Catalog client, PendingBatch batch) {
     RecordingRequest request = new RecordingRequest(batch, new ArrayList<>());
     new BatchCommitter(
-            createSink().loadSettings(), () -> new TableClient(client, client.loadTable("t")))
+            createSink().loadSettings(),
+            RUN_ID,
+            () -> new TableClient(client, client.loadTable("t")))
         .commit(List.of(request));
     return request.signals();
   }
@@ -87,6 +93,39 @@ class BatchCommitterTest extends SequenceJobFixture {
     assertThatThrownBy(() -> commitBatch(catalog, batch))
         .hasStackTraceContaining("lacks the preceding batch");
     assertThat(table.getSnapshot().getFileCount()).isZero();
+  }
+
+  @Test
+  @Timeout(60)
+  void repeatsAFailedReleaseWithoutAnotherBatch() throws Exception {
+    DurableLease lease = table.openLease(Duration.ofDays(1));
+    PendingBatch batch =
+        new PendingBatch(
+            table.getId(),
+            BatchId.of("w", 0),
+            new WriteResult(FileList.EMPTY, List.of(lease.getId())));
+    AtomicBoolean isStoreDown = new AtomicBoolean(true);
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("createIfAbsent") && isStoreDown.get()
+                    ? CompletableFuture.failedFuture(new IOException("injected"))
+                    : method.invoke(catalog.getObjectStore(), arguments));
+    Catalog client =
+        Catalog.builder().setObjectStore(store).setRequestTimeout(Duration.ofSeconds(3)).build();
+
+    try (BatchCommitter committer =
+        new BatchCommitter(
+            createSink().loadSettings(),
+            RUN_ID,
+            () -> new TableClient(client, client.loadTable("t")))) {
+      committer.commit(List.of(new RecordingRequest(batch, new ArrayList<>())));
+      assertThat(table.getLeases()).hasSize(1);
+
+      isStoreDown.set(false);
+      waitUntil(() -> table.getLeases().isEmpty());
+    }
   }
 
   private record RecordingRequest(PendingBatch batch, List<String> signals)

@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.runtime.client.JobStatusMessage;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -57,6 +58,16 @@ abstract class FlinkFixture {
   @BeforeEach
   void openCatalog() {
     catalog = Catalog.openWarehouse(getWarehouse());
+  }
+
+  /** A job that a failed test has left would keep its slots from the next tests. */
+  @AfterEach
+  void cancelJobs() throws Exception {
+    for (JobStatusMessage job : cluster.listJobs().get()) {
+      if (!job.getJobState().isTerminalState()) {
+        var unused = cluster.cancelJob(job.getJobId());
+      }
+    }
   }
 
   @AfterEach

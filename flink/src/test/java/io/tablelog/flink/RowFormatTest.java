@@ -121,7 +121,7 @@ class RowFormatTest extends FlinkFixture {
             Map.entry("float", 0.1),
             Map.entry("double", (1L << 53) + 1),
             Map.entry("double", new BigDecimal("1e400")),
-            Map.entry("bigint", (float) (1L << 40)),
+            Map.entry("bigint", 0x1p63f),
             Map.entry("string", "\uD83D"),
             Map.entry("date", 20260101),
             Map.entry("timestamp", 1_767_225_600_000L),
@@ -134,10 +134,26 @@ class RowFormatTest extends FlinkFixture {
   }
 
   @Test
+  void storesAnIntegralFloatExactly() {
+    assertThat(convertValue("bigint", 0x1p40f)).isEqualTo(1L << 40);
+    assertThat(convertValue("decimal(30, 0)", 0x1p60)).isEqualTo(BigDecimal.valueOf(1L << 60));
+  }
+
+  @Test
   void matchesByPositionOnlyIfEveryFieldHasItsDefaultName() {
     RowConverter converter = new RowConverter(TableDefinition.parseText("a int, b int"));
     assertThat(converter.convertRow(createNamedRow("f0", "f1"))).containsExactly(1, 2);
     assertThatThrownBy(() -> converter.convertRow(createNamedRow("b", "f0")))
+        .hasMessageContaining("unknown field 'f0'");
+  }
+
+  @Test
+  void matchesDefaultNamesByNameIfTheTableHasOneAtAnotherPosition() {
+    Row row = createNamedRow("f0", "f1");
+    assertThat(new RowConverter(TableDefinition.parseText("a int, f1 int")).convertRow(row))
+        .containsExactly(1, 2);
+    assertThatThrownBy(
+            () -> new RowConverter(TableDefinition.parseText("f1 int, f2 int")).convertRow(row))
         .hasMessageContaining("unknown field 'f0'");
   }
 

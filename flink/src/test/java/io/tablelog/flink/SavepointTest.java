@@ -1,6 +1,7 @@
 package io.tablelog.flink;
 
 import static io.tablelog.flink.SequenceJob.FREQUENT_CHECKPOINTS;
+import static io.tablelog.flink.SequenceJob.NO_CHECKPOINTS;
 import static io.tablelog.flink.SequenceJob.ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,8 @@ import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job resumes from a savepoint after its table, or its own settings, have changed. */
 class SavepointTest extends SequenceJobFixture {
@@ -134,6 +137,45 @@ class SavepointTest extends SequenceJobFixture {
         .hasMessageContaining("allow-non-restored-state");
     SequenceJob.resumeJob(createSink().setAllowNonRestoredState(true), settings, savepoint)
         .finishJob();
+    assertIdsBelow(ROW_COUNT);
+  }
+
+  @Test
+  void finishesAfterASavepointWithoutCheckpointsAndRefusesToRestoreIt() throws Exception {
+    SequenceJob job = SequenceJob.startJob(createSink(), NO_CHECKPOINTS);
+    job.emitIdsBelow(10);
+    String savepoint = job.takeSavepoint(directory);
+
+    assertThatThrownBy(() -> finishFromSavepoint(createSink(), savepoint))
+        .hasStackTraceContaining("did not align");
+    assertThat(table.getSnapshot().getRowCount()).isZero();
+
+    job.finishJob();
+    assertIdsBelow(ROW_COUNT);
+  }
+
+  @Test
+  void resumesAJobWithoutCheckpointsThatWasStoppedWithASavepoint() throws Exception {
+    SequenceJob job = SequenceJob.startJob(createSink(), NO_CHECKPOINTS);
+    job.emitIdsBelow(10);
+    String savepoint = job.stopJob(directory, false);
+    assertIdsBelow(10);
+
+    SequenceJob.resumeJob(createSink(), NO_CHECKPOINTS, savepoint).finishJob();
+
+    assertIdsBelow(ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BATCH", "AUTOMATIC"})
+  void refusesASavepointInBatchMode(String mode) throws Exception {
+    String savepoint = savePendingBatch(createSink());
+    Map<String, String> settings = Map.of("execution.runtime-mode", mode);
+
+    assertThatThrownBy(() -> SequenceJob.resumeJob(createSink(), settings, savepoint).finishJob())
+        .hasMessageContaining("execution.runtime-mode=STREAMING");
+
+    SequenceJob.startJob(createSink(), settings).finishJob();
     assertIdsBelow(ROW_COUNT);
   }
 }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.ReaderOutput;
@@ -20,12 +23,12 @@ import org.apache.flink.api.connector.source.lib.util.IteratorSourceReader;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.core.io.InputStatus;
+import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.types.Row;
 
 /**
  * A job that writes the ids below {@link #ROW_COUNT} with two writers, as far as its test allows.
- * One runs at a time.
  */
 final class SequenceJob {
   static final long ROW_COUNT = 100;
@@ -45,34 +48,46 @@ final class SequenceJob {
           "restart-strategy.fixed-delay.attempts", "20",
           "restart-strategy.fixed-delay.delay", "10ms");
 
-  private static final AtomicInteger REMAINING_FAILURE_COUNT = new AtomicInteger();
-  private static volatile long idLimit;
-  private static volatile long nextId;
+  private static final Map<UUID, Progress> PROGRESS_BY_JOB = new ConcurrentHashMap<>();
+
+  /** What a test and the source of its job share. */
+  private static final class Progress {
+    final AtomicInteger remainingFailureCount = new AtomicInteger();
+    volatile long idLimit;
+    volatile long nextId = -1;
+  }
+
+  private final Progress progress;
 
   private final JobClient client;
   private final CompletableFuture<?> result;
 
-  private SequenceJob(JobClient client) {
+  private SequenceJob(JobClient client, Progress progress) {
+    this.progress = progress;
     this.client = client;
     this.result = client.getJobExecutionResult();
   }
 
   static SequenceJob startJob(TablelogSink.Builder sink, Map<String, String> settings)
       throws Exception {
-    idLimit = 0;
-    nextId = -1;
+    return startJob(rows -> rows.sinkTo(sink.build()).uid("sink"), settings);
+  }
+
+  static SequenceJob startJob(Consumer<DataStream<Row>> addSinks, Map<String, String> settings)
+      throws Exception {
+    UUID jobKey = UUID.randomUUID();
+    PROGRESS_BY_JOB.put(jobKey, new Progress());
     Map<String, String> allSettings = new HashMap<>(settings);
     allSettings.putAll(QUICK_RESTARTS);
     StreamExecutionEnvironment environment = FlinkFixture.createEnvironment(allSettings);
-    environment
-        .fromSource(new LimitedSource(), WatermarkStrategy.noWatermarks(), "ids")
-        .uid("ids")
-        .setParallelism(1)
-        .map(id -> Row.of(id, "tag-" + id))
-        .returns(Types.ROW_NAMED(new String[] {"id", "tag"}, Types.LONG, Types.STRING))
-        .sinkTo(sink.build())
-        .uid("sink");
-    return new SequenceJob(environment.executeAsync());
+    addSinks.accept(
+        environment
+            .fromSource(new LimitedSource(jobKey), WatermarkStrategy.noWatermarks(), "ids")
+            .uid("ids")
+            .setParallelism(1)
+            .map(id -> Row.of(id, "tag-" + id))
+            .returns(Types.ROW_NAMED(new String[] {"id", "tag"}, Types.LONG, Types.STRING)));
+    return new SequenceJob(environment.executeAsync(), PROGRESS_BY_JOB.get(jobKey));
   }
 
   static SequenceJob resumeJob(
@@ -83,8 +98,8 @@ final class SequenceJob {
   }
 
   void emitIdsBelow(long limit) throws Exception {
-    idLimit = limit;
-    waitUntil(() -> nextId == limit);
+    progress.idLimit = limit;
+    waitUntil(() -> progress.nextId == limit);
   }
 
   /** Polls {@code condition}, and throws the job's failure if the job ends first. */
@@ -95,12 +110,12 @@ final class SequenceJob {
 
   /** Fails the source {@code count} times, each time after it has emitted all allowed ids. */
   void injectFailures(int count) throws Exception {
-    REMAINING_FAILURE_COUNT.set(count);
-    waitUntil(() -> REMAINING_FAILURE_COUNT.get() == 0);
+    progress.remainingFailureCount.set(count);
+    waitUntil(() -> progress.remainingFailureCount.get() == 0);
   }
 
   void finishJob() throws Exception {
-    idLimit = Long.MAX_VALUE;
+    progress.idLimit = Long.MAX_VALUE;
     result.get();
   }
 
@@ -116,6 +131,18 @@ final class SequenceJob {
     return savepoint.get();
   }
 
+  /** Stops the job with a savepoint. With {@code drains}, its input ends there. */
+  String stopJob(Path directory, boolean drains) throws Exception {
+    // A stop that arrives before all tasks are running would fail the job.
+    takeSavepoint(directory);
+    String savepoint =
+        client
+            .stopWithSavepoint(drains, directory.toUri().toString(), SavepointFormatType.CANONICAL)
+            .get();
+    result.get();
+    return savepoint;
+  }
+
   void cancelJob() throws Exception {
     client.cancel().get();
     assertThatThrownBy(result::get).hasStackTraceContaining("cancelled");
@@ -124,20 +151,24 @@ final class SequenceJob {
   private static final class LimitedSource extends NumberSequenceSource {
     private static final long serialVersionUID = 1;
 
-    LimitedSource() {
+    private final UUID jobKey;
+
+    LimitedSource(UUID jobKey) {
       super(0, ROW_COUNT - 1);
+      this.jobKey = jobKey;
     }
 
     @Override
     public SourceReader<Long, NumberSequenceSplit> createReader(SourceReaderContext context) {
+      Progress progress = PROGRESS_BY_JOB.get(jobKey);
       return new IteratorSourceReader<>(context) {
         @Override
         public InputStatus pollNext(ReaderOutput<Long> output) {
           for (NumberSequenceSplit remaining : snapshotState(0)) {
-            nextId = remaining.from();
-            if (nextId >= idLimit) {
+            progress.nextId = remaining.from();
+            if (progress.nextId >= progress.idLimit) {
               int failureCount =
-                  REMAINING_FAILURE_COUNT.getAndUpdate(count -> Math.max(0, count - 1));
+                  progress.remainingFailureCount.getAndUpdate(count -> Math.max(0, count - 1));
               checkState(failureCount == 0, "injected");
               return InputStatus.NOTHING_AVAILABLE;
             }

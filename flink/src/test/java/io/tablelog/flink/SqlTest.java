@@ -7,13 +7,19 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.base.Throwables;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamNode;
+import org.apache.flink.table.annotation.DataTypeHint;
+import org.apache.flink.table.api.CompiledPlan;
+import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.bridge.java.StreamStatementSet;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.data.StringData;
+import org.apache.flink.table.functions.ScalarFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,5 +198,108 @@ class SqlTest extends FlinkFixture {
     environment.fromSequence(1, 1).sinkTo(new DiscardingSink<>());
     environment.execute();
     assertIdsBelow(3);
+  }
+
+  private void assertWriterIds(String... expected) throws Exception {
+    assertThat(table.readHistory(1, table.getSnapshot().getVersion()))
+        .extracting(entry -> entry.batch().writerId())
+        .containsExactlyInAnyOrder(expected);
+    assertIdsBelow(expected.length);
+  }
+
+  @Test
+  void givesEachInsertOfAStoredPlanItsOwnStableWriterId() throws Exception {
+    declareTable(COLUMNS, ", 'writer-id' = 'w'");
+    CompiledPlan plan =
+        tables.loadPlan(
+            PlanReference.fromJsonString(createTwoInserts().compilePlan().asJsonString()));
+    assertThat(plan.explain()).contains("Sink");
+
+    plan.execute().await();
+
+    assertThatThrownBy(
+            () ->
+                tables
+                    .loadPlan(PlanReference.fromJsonString(plan.asJsonString()))
+                    .execute()
+                    .await())
+        .hasStackTraceContaining("newer batches of this writer");
+    assertWriterIds("w", "w#2");
+  }
+
+  @Test
+  void givesTwoSqlTablesOfOneTableTheirOwnWriterIds() throws Exception {
+    declareTable(COLUMNS, ", 'writer-id' = 'w', 'table' = 't'");
+    tables.executeSql("CREATE TABLE u LIKE t");
+
+    tables
+        .createStatementSet()
+        .addInsertSql("INSERT INTO t VALUES (0, 'a')")
+        .addInsertSql("INSERT INTO u VALUES (1, 'a')")
+        .execute()
+        .await();
+
+    assertWriterIds("w", "w#2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"f1 int, f2 int", "a int, b int"})
+  void matchesColumnsWithFlinksDefaultNamesByName(String schema) {
+    catalog.dropTable("t");
+    catalog.createTable("t", TableDefinition.parseText(schema));
+    declareTable("(f0 INT, f1 INT)", "");
+
+    assertThatThrownBy(() -> tables.explainSql("INSERT INTO t VALUES (1, 2)"))
+        .hasStackTraceContaining("unknown field 'f0'");
+  }
+
+  /** Returns the first UTF-16 code units of an emoji. */
+  public static final class EmojiPrefix extends ScalarFunction {
+    private static final long serialVersionUID = 1;
+
+    public String eval(Long length) {
+      return "\uD83D\uDE00".substring(0, length.intValue());
+    }
+  }
+
+  /** Returns the first bytes of a character that has two, without decoding them. */
+  public static final class Utf8Prefix extends ScalarFunction {
+    private static final long serialVersionUID = 1;
+
+    @DataTypeHint(value = "STRING", bridgedTo = StringData.class)
+    public StringData eval(Long length) {
+      return StringData.fromBytes("é".getBytes(StandardCharsets.UTF_8), 0, length.intValue());
+    }
+  }
+
+  /** Each expression is invalid for f0 = 1, and valid for f0 = 2. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          string | STRING | emoji_prefix(f0) | surrogate
+          list<string> | ARRAY<STRING> | ARRAY[utf8_prefix(f0)] | UTF-8
+          map<string, int> | MAP<STRING, INT> | MAP[utf8_prefix(f0), 1] | UTF-8
+          struct<s string> | ROW<s STRING> | ROW(utf8_prefix(f0)) | UTF-8
+          map<bigint, int> | MAP<BIGINT, INT> | MAP_FROM_ARRAYS(ARRAY[f0, f0 * f0], ARRAY[1, 2]) | equal keys
+          """)
+  void refusesAValueThatFlinksConversionWouldChange(
+      String type, String sqlType, String expression, String expectedMessage) throws Exception {
+    catalog.dropTable("t");
+    table = catalog.createTable("t", TableDefinition.parseText("id bigint, v " + type));
+    tables.createTemporarySystemFunction("emoji_prefix", EmojiPrefix.class);
+    tables.createTemporarySystemFunction("utf8_prefix", Utf8Prefix.class);
+    tables.createTemporaryView("invalid_ids", environment.fromSequence(1, 1));
+    tables.createTemporaryView("valid_ids", environment.fromSequence(2, 2));
+    declareTable("(id BIGINT, v " + sqlType + ")", "");
+    String insert = "INSERT INTO t SELECT f0, " + expression + " FROM ";
+
+    assertThatThrownBy(() -> tables.executeSql(insert + "invalid_ids").await())
+        .hasStackTraceContaining(expectedMessage);
+    tables.executeSql(insert + "valid_ids").await();
+
+    assertThat(queryTable("t", "id")).containsExactly("2");
   }
 }

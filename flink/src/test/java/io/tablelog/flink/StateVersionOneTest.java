@@ -22,9 +22,16 @@ import org.junit.jupiter.params.provider.ValueSource;
  * committed batches and a pending one.
  */
 class StateVersionOneTest extends FlinkFixture {
-  private static Path getFixturePath(String fixture, String name) {
-    return new Path(
-        java.nio.file.Path.of("src/test/fixtures/state-version-1", fixture, name).toUri());
+  String getFixtureDirectory() {
+    return "src/test/fixtures/state-version-1";
+  }
+
+  String getOtherTableMessage() {
+    return "Cannot commit batchNumber=";
+  }
+
+  private Path getFixturePath(String fixture, String name) {
+    return new Path(java.nio.file.Path.of(getFixtureDirectory(), fixture, name).toUri());
   }
 
   private void copyTable(String fixture) throws IOException {
@@ -74,7 +81,7 @@ class StateVersionOneTest extends FlinkFixture {
     assertThatThrownBy(
             () ->
                 finishFromSavepoint(createSink(), getFixturePath(fixture, "savepoint").toString()))
-        .hasStackTraceContaining("Cannot commit batchNumber=");
+        .hasStackTraceContaining(getOtherTableMessage());
     assertThat(other.getSnapshot().getFileCount()).isZero();
   }
 }

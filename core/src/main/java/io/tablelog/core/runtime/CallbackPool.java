@@ -54,8 +54,8 @@ final class CallbackPool implements Executor {
         new ThreadPoolExecutor(
             threadCount,
             Integer.MAX_VALUE,
-            1,
-            TimeUnit.MINUTES,
+            SystemScheduler.IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             threadFactory);
     threads.allowCoreThreadTimeOut(true);

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -21,20 +20,21 @@ public final class SystemScheduler implements Scheduler {
   /** Keeps commits and timers running while plans occupy {@link #getThreadCount} threads. */
   private static final int SPARE_THREAD_COUNT = 2;
 
+  /** A live thread keeps its class loader, which may be that of a finished Flink job. */
+  static final long IDLE_THREAD_TIMEOUT_SECONDS = 12;
+
   private static final SystemScheduler INSTANCE = new SystemScheduler();
 
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
-  private final ThreadPoolExecutor foreground = createForegroundPool();
+  private final ThreadPoolExecutor foreground =
+      createPool(countThreads(1) + SPARE_THREAD_COUNT, "task");
 
   // A running task cannot yield, and a checkpoint's may take a second, so each kind has its
   // threads.
-  private final Executor urgent =
-      Executors.newFixedThreadPool(countThreads(1), createThreadFactory("urgent"));
-  private final Executor scans =
-      Executors.newFixedThreadPool(countThreads(2), createThreadFactory("scan"));
-  private final Executor background =
-      Executors.newFixedThreadPool(countThreads(2), createThreadFactory("background"));
+  private final Executor urgent = createPool(countThreads(1), "urgent");
+  private final Executor scans = createPool(countThreads(2), "scan");
+  private final Executor background = createPool(countThreads(2), "background");
 
   private final Executor readCallbacks =
       new CallbackPool(countThreads(1), createThreadFactory("read-callback"), timer);
@@ -46,6 +46,8 @@ public final class SystemScheduler implements Scheduler {
 
   private SystemScheduler() {
     timer.setRemoveOnCancelPolicy(true);
+    timer.setKeepAliveTime(IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    timer.allowCoreThreadTimeOut(true);
     // Seeded from the operating system: processes that start together must not draw equal ids.
     SecureRandom seeds = new SecureRandom();
     random = ThreadLocal.withInitial(() -> new SplittableRandom(seeds.nextLong()));
@@ -123,15 +125,17 @@ public final class SystemScheduler implements Scheduler {
     return Math.max(2, Runtime.getRuntime().availableProcessors() / processorsPerThread);
   }
 
-  private static ThreadPoolExecutor createForegroundPool() {
-    int threadCount = countThreads(1) + SPARE_THREAD_COUNT;
-    return new ThreadPoolExecutor(
-        threadCount,
-        threadCount,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        createThreadFactory("task"));
+  private static ThreadPoolExecutor createPool(int threadCount, String name) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static ThreadFactory createThreadFactory(String name) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ public final class TableWriter implements AutoCloseable {
   private static final int DEFERRED_SHARE_DIVISOR = 32;
 
   private static final long MAX_SPILLED_BYTE_COUNT = 4L << 30;
+  private static final long SHARED_MEMORY_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 5;
+  private static final AtomicInteger SHARING_WRITER_COUNT = new AtomicInteger();
 
   private final TableDefinition definition;
   private final ObjectStore store;
@@ -62,6 +65,7 @@ public final class TableWriter implements AutoCloseable {
   private final Deque<CompletableFuture<Void>> uploads = new ArrayDeque<>();
   private final List<DataFile> finishedFiles = new ArrayList<>();
   private ColumnLoop columnLoop = ColumnLoop.SEQUENTIAL;
+  private boolean sharesMemoryLimit;
   private long bufferedByteCount;
   private long metadataByteCount;
 
@@ -87,6 +91,25 @@ public final class TableWriter implements AutoCloseable {
   /** Lets {@code loop} encode the columns of each batch concurrently. */
   public void setColumnLoop(ColumnLoop loop) {
     columnLoop = loop;
+  }
+
+  /**
+   * Until {@link #close}, limits this writer to an equal share of the memory that such writers of
+   * the process may use together.
+   */
+  public void shareMemoryLimit() {
+    setSharesMemoryLimit(true);
+  }
+
+  private void setSharesMemoryLimit(boolean shares) {
+    SHARING_WRITER_COUNT.addAndGet(Boolean.compare(shares, sharesMemoryLimit));
+    sharesMemoryLimit = shares;
+  }
+
+  private long getMemoryLimit() {
+    return sharesMemoryLimit
+        ? Math.min(options.memoryByteCount(), SHARED_MEMORY_BYTE_COUNT / SHARING_WRITER_COUNT.get())
+        : options.memoryByteCount();
   }
 
   /** Returns the table's columns, followed by those of {@link RowLineage} if they are written. */
@@ -159,6 +182,7 @@ public final class TableWriter implements AutoCloseable {
   /** Discards unfinished files. Uploaded files that no commit adds are left to cleanup. */
   @Override
   public void close() {
+    setSharesMemoryLimit(false);
     openFiles.clear();
     try (scratch) {
       deferredRows.close();
@@ -199,10 +223,10 @@ public final class TableWriter implements AutoCloseable {
       return;
     }
     deferredRows.addRows(partition, batch, indexes, start, end);
-    if (deferredRows.getBufferedByteCount() > options.memoryByteCount() / 4) {
+    if (deferredRows.getBufferedByteCount() > getMemoryLimit() / 4) {
       deferredRows.spillRows();
       if (deferredRows.getSpilledByteCount() > MAX_SPILLED_BYTE_COUNT
-          || deferredRows.getIndexByteCount() > options.memoryByteCount() / 4) {
+          || deferredRows.getIndexByteCount() > getMemoryLimit() / 4) {
         encodeDeferredRows(/* finishesFiles= */ false);
       }
     }
@@ -245,7 +269,7 @@ public final class TableWriter implements AutoCloseable {
           || file.getRowCount() == options.maxRowCount()) {
         finishFile(partition);
       }
-      if (bufferedByteCount + metadataByteCount > options.memoryByteCount()) {
+      if (bufferedByteCount + metadataByteCount > getMemoryLimit()) {
         releaseMemory();
       }
     }
@@ -256,13 +280,13 @@ public final class TableWriter implements AutoCloseable {
    * the largest row groups, so that a partition gets another row group instead of another file.
    */
   private void releaseMemory() throws IOException {
-    while (metadataByteCount > options.memoryByteCount() / 2) {
+    while (metadataByteCount > getMemoryLimit() / 2) {
       finishFile(openFiles.keySet().iterator().next());
     }
     List<FileEncoder> files = new ArrayList<>(openFiles.values());
     files.sort(Comparator.comparingLong(FileEncoder::getBufferedByteCount).reversed());
     for (FileEncoder file : files) {
-      if (bufferedByteCount + metadataByteCount > options.memoryByteCount() * 3 / 4) {
+      if (bufferedByteCount + metadataByteCount > getMemoryLimit() * 3 / 4) {
         countMemory(file, -1);
         file.spillRowGroup();
         countMemory(file, 1);

@@ -1,0 +1,93 @@
+package io.tablelog.flink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.tablelog.core.schema.TableDefinition;
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.flink.types.Row;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The sink shares a task manager's heap and metaspace with other subtasks and jobs. */
+class TaskManagerResourcesTest extends FlinkFixture {
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+  /** Writes more than the heap holds with 12 writers, before any checkpoint. */
+  public static final class ConcurrentWriters {
+    private ConcurrentWriters() {}
+
+    public static void main(String[] arguments) throws IOException {
+      List<TablelogSinkWriter> writers =
+          Stream.generate(() -> createWriter(TablelogSink.builder(arguments[0], "t")))
+              .limit(12)
+              .toList();
+      Random random = new Random(1);
+      for (long id = 0; id < Long.parseLong(arguments[1]); id++) {
+        for (TablelogSinkWriter writer : writers) {
+          byte[] payload = new byte[1000];
+          random.nextBytes(payload);
+          writer.write(Row.of(id % 20, payload), null);
+        }
+      }
+      for (TablelogSinkWriter writer : writers) {
+        writer.close();
+      }
+    }
+  }
+
+  @BeforeEach
+  void createTable() {
+    catalog.createTable("t", TableDefinition.parseText("p bigint, payload binary", "p"));
+  }
+
+  @Test
+  void sharesOneMemoryLimitAmongAllWriters() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            java,
+            "-Xmx256m",
+            "-Djava.io.tmpdir=" + directory,
+            ConcurrentWriters.class.getName(),
+            getWarehouse(),
+            "25000");
+    builder.environment().put("CLASSPATH", CLASS_PATH);
+
+    Process process = builder.redirectErrorStream(true).start();
+
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  @Timeout(60)
+  void leavesNoThreadThatKeepsTheClassLoaderOfAJob() throws Exception {
+    List<URL> urls = new ArrayList<>();
+    for (String entry : Splitter.on(File.pathSeparatorChar).omitEmptyStrings().split(CLASS_PATH)) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    try (URLClassLoader loader =
+        new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      loader
+          .loadClass(ConcurrentWriters.class.getName())
+          .getMethod("main", String[].class)
+          .invoke(null, (Object) new String[] {getWarehouse(), "1"});
+
+      waitUntil(
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(thread -> loader.equals(thread.getContextClassLoader())));
+    }
+  }
+}
