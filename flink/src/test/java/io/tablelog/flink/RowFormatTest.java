@@ -135,8 +135,9 @@ class RowFormatTest extends FlinkFixture {
 
   @Test
   void storesAnIntegralFloatExactly() {
-    assertThat(convertValue("bigint", 0x1p40f)).isEqualTo(1L << 40);
-    assertThat(convertValue("decimal(30, 0)", 0x1p60)).isEqualTo(BigDecimal.valueOf(1L << 60));
+    assertThat(convertValue("bigint", 0x1p40f)).containsExactly(1L << 40);
+    assertThat(convertValue("decimal(30, 0)", 0x1p60))
+        .containsExactly(BigDecimal.valueOf(1L << 60));
   }
 
   @Test

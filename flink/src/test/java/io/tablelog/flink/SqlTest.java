@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import org.apache.flink.runtime.OperatorIDPair;
+import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.graph.StreamEdge;
@@ -301,5 +306,34 @@ class SqlTest extends FlinkFixture {
     tables.executeSql(insert + "valid_ids").await();
 
     assertThat(queryTable("t", "id")).containsExactly("2");
+  }
+
+  /** Returns the ids that name the state of a query whose last operator is not parallel. */
+  private List<OperatorID> listOperatorIds(int parallelism) {
+    StreamExecutionEnvironment job = createEnvironment(Map.of()).setParallelism(parallelism);
+    tables = StreamTableEnvironment.create(job);
+    tables.createTemporaryView("ids", job.fromSequence(0, 9).uid("ids"));
+    declareTable(COLUMNS, "");
+    tables
+        .createStatementSet()
+        .addInsertSql("INSERT INTO t SELECT f0, 'a' FROM ids LIMIT 5")
+        .attachAsDataStream();
+    return Streams.stream(job.getStreamGraph().getJobGraph().getVertices())
+        .flatMap(vertex -> vertex.getOperatorIDs().stream())
+        .map(OperatorIDPair::getGeneratedOperatorID)
+        .sorted()
+        .toList();
+  }
+
+  @Test
+  void keepsOperatorIdsWhenRescaled() throws Exception {
+    List<OperatorID> expected = listOperatorIds(2);
+    assertThat(listOperatorIds(3)).isEqualTo(expected);
+
+    List<OperatorID> idsWithoutParallelism = listOperatorIds(1);
+
+    KnownBugs.expectFailure(
+        "flink-sql-rescale-cannot-map-state",
+        () -> assertThat(idsWithoutParallelism).isEqualTo(expected));
   }
 }
