@@ -7,7 +7,7 @@
 **Cause.** The fingerprint included the name, and a query that could not be identified exactly had none.
 
 **Fix.** The name is omitted, user code is hashed by its name and arguments, and a subquery by its plan. An unknown source is assumed to repeat its input,
-unless it starts at `latest`.
+unless it starts at `latest`. Substituting placeholders in the expression tree failed, because Spark casts the child of an aggregate.
 
 **Cost.** Two new queries that differ only in their names or inside user code are refused until each has a `writer-id`.
 

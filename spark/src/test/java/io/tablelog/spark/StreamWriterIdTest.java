@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,9 +15,12 @@ import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.expressions.ReduceAggregator;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Function2;
 
 /** Generated writer ids, which identify a query across checkpoints, and changes of a writer id. */
 class StreamWriterIdTest extends StreamFixture {
@@ -43,6 +47,23 @@ class StreamWriterIdTest extends StreamFixture {
             readInput()
                 .filter((FilterFunction<Row>) row -> true)
                 .map((MapFunction<Row, Row>) row -> row, Encoders.row(readInput().schema())));
+  }
+
+  @Test
+  void refusesNewCheckpointWithUserDefinedAggregate() throws Exception {
+    var sum =
+        new ReduceAggregator<Long>(
+            (Function2<Long, Long, Long> & Serializable) Long::sum, Encoders.LONG());
+    spark.udf().register("long_sum", functions.udaf(sum, Encoders.LONG()));
+    runSql("INSERT INTO input VALUES (4, 'd')");
+    assertRerunRefused(
+        () ->
+            readInput()
+                .selectExpr("id", "timestamp_seconds(id * 60) AS seen")
+                .withWatermark("seen", "1 second")
+                .groupBy(functions.expr("window(seen, '1 second')"))
+                .agg(functions.expr("long_sum(id) AS id"))
+                .select("id"));
   }
 
   @Test

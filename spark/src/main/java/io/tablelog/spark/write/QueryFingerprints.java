@@ -8,12 +8,12 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.ExpressionWithRandomSeed;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NonSQLExpression;
-import org.apache.spark.sql.catalyst.expressions.PrettyAttribute;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.expressions.objects.Invoke;
@@ -22,8 +22,9 @@ import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.streaming.OutputMode;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.ObjectType;
-import scala.PartialFunction;
+import scala.collection.immutable.Seq;
 
 /**
  * Identifies streaming queries that write the same rows again when they get a new checkpoint.
@@ -69,29 +70,38 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
 
   private String describeOperator(LogicalPlan node) {
     return (node instanceof Join join ? join.joinType().sql() : node.nodeName())
-        + describeExpressions(Seqs.stream(node.expressions()));
+        + describeExpressions(node.expressions());
   }
 
-  private String describeExpressions(Stream<Expression> expressions) {
-    // The first form omits items of long lists, and the second one omits the columns' ordinals.
-    return expressions
-        .map(root -> root.transformDown(PartialFunction.fromFunction(this::normalizeExpression)))
-        .map(expression -> expression + expression.sql())
-        .collect(joining(","));
+  private String describeExpressions(Seq<Expression> expressions) {
+    return Seqs.stream(expressions).map(this::describeExpression).collect(joining(","));
   }
 
-  /** Replaces an expression whose text can differ between two runs of one program. */
-  private Expression normalizeExpression(Expression expression) {
-    return findStableName(expression)
-        .map(name -> name + "(" + describeExpressions(Seqs.stream(expression.children())) + ")")
-        .<Expression>map(text -> new PrettyAttribute(text, expression.dataType()))
-        .orElseGet(
-            () ->
-                !includesNameAndSeeds && expression instanceof ExpressionWithRandomSeed random
-                    ? random.withNewSeed(0)
-                    : expression);
+  private String describeExpression(Expression expression) {
+    if (!expression.exists(node -> findStableName(node).isPresent())) {
+      // The first form omits items of long lists, and the second one omits the columns' ordinals.
+      return expression + expression.sql();
+    }
+    Expression unseeded =
+        expression instanceof ExpressionWithRandomSeed random ? random.withNewSeed(0) : expression;
+    return findStableName(expression).orElseGet(() -> describeParameters(expression))
+        + "("
+        + describeExpressions(unseeded.children())
+        + ")";
   }
 
+  /**
+   * Describes a node without its children, such as a cast by its type or a field by its ordinal.
+   */
+  private static String describeParameters(Expression expression) {
+    return IntStream.range(0, expression.productArity())
+        .mapToObj(expression::productElement)
+        .filter(parameter -> parameter instanceof DataType || parameter instanceof Integer)
+        .map(Object::toString)
+        .collect(joining(",", expression.nodeName(), ""));
+  }
+
+  /** Returns a name for a node whose own text can differ between two runs of one program. */
   private Optional<String> findStableName(Expression expression) {
     if (expression instanceof UserDefinedExpression function) {
       return Optional.of(function.name());
@@ -105,6 +115,7 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
       return Optional.of(type.cls().getName());
     }
     return expression instanceof NonSQLExpression
+            || (!includesNameAndSeeds && expression instanceof ExpressionWithRandomSeed)
         ? Optional.of(expression.nodeName())
         : Optional.empty();
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.spark.sql.catalyst.analysis.NamedRelation;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Range;
@@ -88,8 +89,10 @@ final class SourceDescriptions {
     } else if (leaf instanceof Range range) {
       return "range" + List.of(range.start(), range.end(), range.step());
     } else if (leaf instanceof LocalRelation values) {
+      // The text of an unsafe row consists of its bytes, also for binary and nested values.
+      UnsafeProjection projection = UnsafeProjection.create(values.schema());
       return Seqs.stream(values.data())
-          .map(row -> row.toSeq(values.schema()).mkString(","))
+          .map(row -> projection.apply(row).toString())
           .sorted()
           .collect(joining(";"));
     }
