@@ -16,20 +16,45 @@ import java.util.PriorityQueue;
 /** Presents a directory tree as a sorted, flat key space. */
 final class DirectoryLister {
   private final Path root;
+  private volatile boolean hasFoundEntry;
 
   DirectoryLister(Path root) {
     this.root = root;
   }
 
+  /**
+   * Fails if the root had an entry and has none. Its staging directory outlasts any deletion of
+   * objects.
+   */
+  void checkRootPresent() throws IOException {
+    if (hasFoundEntry && isRootEmpty()) {
+      throw new FileSystemException(
+          root.toString(),
+          null,
+          "The directory has become empty or absent; check that its volume is mounted");
+    }
+  }
+
+  private boolean isRootEmpty() throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
+      return !children.iterator().hasNext();
+    } catch (NoSuchFileException e) {
+      return true;
+    }
+  }
+
   /** Returns the attributes of {@code path}, or empty if it does not exist. */
   Optional<BasicFileAttributes> findAttributes(Path path) throws IOException {
     try {
-      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      hasFoundEntry = true;
+      return Optional.of(attributes);
     } catch (NoSuchFileException e) {
       // Newer JDKs report ENOTDIR with this type too.
       if (Files.isRegularFile(root)) {
         throw new NotDirectoryException(root.toString());
       }
+      checkRootPresent();
       return Optional.empty();
     } catch (FileSystemException e) {
       // ENOTDIR has no exception type: it occurs when a prefix of the key is itself an object.
@@ -95,7 +120,9 @@ final class DirectoryLister {
       if (Files.isRegularFile(root)) {
         throw e;
       }
-      return List.of();
+    }
+    if (keys.isEmpty()) {
+      checkRootPresent();
     }
     keys.remove(DurableFileWriter.STAGING_DIRECTORY);
     return keys;

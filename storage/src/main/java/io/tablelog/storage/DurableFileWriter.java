@@ -34,11 +34,13 @@ final class DurableFileWriter {
   }
 
   private final Path root;
+  private final DirectoryLister lister;
   private final Path stagingDirectory;
   private final ChangeIntents intents;
   private volatile boolean initialized;
 
-  DurableFileWriter(Path root) {
+  DurableFileWriter(Path root, DirectoryLister lister) {
+    this.lister = lister;
     this.root = root;
     this.stagingDirectory = root.resolve(STAGING_DIRECTORY);
     this.intents = new ChangeIntents(root, stagingDirectory);
@@ -155,6 +157,7 @@ final class DurableFileWriter {
     if (initialized) {
       return;
     }
+    lister.checkRootPresent();
     Files.createDirectories(stagingDirectory);
     for (Path directory = root.getParent();
         directory != null && Files.isWritable(directory) && Files.isReadable(directory);

@@ -2,14 +2,18 @@ package io.tablelog.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalObjectStoreTest extends ObjectStoreContract {
   private static final int CONTENDED_KEY_COUNT = 200;
@@ -17,6 +21,29 @@ class LocalObjectStoreTest extends ObjectStoreContract {
   @Override
   protected ObjectStore createStore() {
     return new LocalObjectStore(temporaryDirectory.resolve("store"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsWhileTheVolumeOfAStoreThatItHasReadIsAbsent(boolean isRootTheMountPoint)
+      throws Exception {
+    store.putObject("key", new byte[1]).join();
+    Path root = temporaryDirectory.resolve("store");
+    try (ObjectStore reader = createStore()) {
+      assertThat(reader.getObject("key").join()).isPresent();
+      Path volume = Files.move(root, temporaryDirectory.resolve("volume"));
+      if (isRootTheMountPoint) {
+        Files.createDirectory(root);
+      }
+
+      assertThatThrownBy(reader.getObject("key")::join).hasMessageContaining("mounted");
+      assertThatThrownBy(reader.listObjects("", "")::join).hasMessageContaining("mounted");
+      assertThatThrownBy(reader.createIfAbsent("next", new byte[1])::join)
+          .hasMessageContaining("mounted");
+
+      Files.move(volume, root, StandardCopyOption.REPLACE_EXISTING);
+      assertThat(reader.createIfAbsent("next", new byte[1]).join()).isEqualTo(CreateResult.CREATED);
+    }
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class EnginePool implements TableService {
       EngineSettings settings,
       int partByteCount,
       long maxStateByteCount) {
-    this.store = new HedgingObjectStore(warehouse, scheduler);
+    this.store = HedgingObjectStore.createUnordered(warehouse, scheduler);
     this.resources =
         EngineResources.createResources(
             settings,

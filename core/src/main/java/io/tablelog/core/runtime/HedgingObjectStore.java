@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Retries single requests after transient errors, and sends a second copy of the slowest tenth. The
@@ -37,8 +38,24 @@ public final class HedgingObjectStore implements ObjectStore {
   private final HedgeDelay readDelay;
   private final HedgeDelay writeDelay;
   private final int initialCopyCount;
+  private final @Nullable PendingPuts pendingPuts;
 
+  /** Creates a store in which a put waits for the remaining copies of earlier puts of its key. */
   public HedgingObjectStore(ObjectStore store, Scheduler scheduler) {
+    this(store, scheduler, new PendingPuts());
+  }
+
+  /**
+   * Creates a store without that wait, for a caller that overwrites only keys for which an older
+   * value is safe.
+   */
+  public static HedgingObjectStore createUnordered(ObjectStore store, Scheduler scheduler) {
+    return new HedgingObjectStore(store, scheduler, null);
+  }
+
+  private HedgingObjectStore(
+      ObjectStore store, Scheduler scheduler, @Nullable PendingPuts pendingPuts) {
+    this.pendingPuts = pendingPuts;
     this.store = store;
     this.scheduler = scheduler;
     this.throttling = new ThrottlingState(scheduler);
@@ -49,6 +66,7 @@ public final class HedgingObjectStore implements ObjectStore {
 
   private HedgingObjectStore(HedgingObjectStore original, int initialCopyCount) {
     this.store = original.store;
+    this.pendingPuts = original.pendingPuts;
     this.scheduler = original.scheduler;
     this.throttling = original.throttling;
     this.readDelay = original.readDelay;
@@ -78,21 +96,33 @@ public final class HedgingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes) {
+    byte[] content = bytes.clone();
     return hedgeRequest(
         writeDelay,
         bytes.length,
-        () -> store.createIfAbsent(key, bytes).thenApply(result -> requireKnown(key, result)));
+        () -> store.createIfAbsent(key, content).thenApply(result -> requireKnown(key, result)));
   }
 
   @Override
   public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
+    byte[] content = bytes.clone();
     return hedgeRequest(
-        writeDelay, bytes.length, () -> store.replaceIfMatch(key, bytes, expectedEtag));
+        writeDelay, bytes.length, () -> store.replaceIfMatch(key, content, expectedEtag));
   }
 
   @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
-    return hedgeRequest(writeDelay, bytes.length, () -> store.putObject(key, bytes));
+    // A copy may be sent after the call has completed, when the caller may reuse its array.
+    byte[] content = bytes.clone();
+    Supplier<CompletableFuture<Void>> sendCopy = () -> store.putObject(key, content);
+    PendingPuts puts = pendingPuts;
+    return puts == null
+        ? hedgeRequest(writeDelay, content.length, sendCopy)
+        : puts.awaitCopies(key)
+            .thenCompose(
+                unused ->
+                    hedgeRequest(
+                        writeDelay, content.length, () -> puts.trackCopy(key, sendCopy.get())));
   }
 
   @Override

@@ -35,6 +35,46 @@ class HedgingObjectStoreTest {
         operation -> requestCount.incrementAndGet() == 1 ? new CompletableFuture<>() : null);
   }
 
+  /** Returns a store whose first request reaches storage only when {@code delivery} completes. */
+  private ObjectStore createStoreWithLateCopy(CompletableFuture<Void> delivery) {
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore delayed =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                requestCount.incrementAndGet() == 1
+                    ? delivery.thenCompose(
+                        unused -> memory.putObject((String) arguments[0], (byte[]) arguments[1]))
+                    : method.invoke(memory, arguments));
+    return new HedgingObjectStore(delayed, scheduler).withImmediateHedging();
+  }
+
+  @Test
+  void keepsTheBytesOfALateCopyWhenTheCallerReusesItsArray() {
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    byte[] bytes = {1};
+    assertThat(createStoreWithLateCopy(delivery).putObject("key", bytes)).isCompleted();
+
+    bytes[0] = 2;
+    delivery.complete(null);
+
+    assertThat(memory.getRange("key", 0, 1).join()).containsExactly(1);
+  }
+
+  @Test
+  void ordersAPutAfterTheLateCopiesOfAnEarlierPutOfItsKey() {
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    ObjectStore store = createStoreWithLateCopy(delivery);
+    assertThat(store.putObject("key", new byte[] {1})).isCompleted();
+
+    CompletableFuture<Void> replacement = store.putObject("key", new byte[] {2});
+    assertThat(store.putObject("other", new byte[1])).isCompleted();
+    delivery.complete(null);
+
+    assertThat(replacement).isCompleted();
+    assertThat(memory.getRange("key", 0, 1).join()).containsExactly(2);
+  }
+
   @Test
   void sendsNoCopiesWhileAllRequestsAreSlow() {
     AtomicInteger requestCount = new AtomicInteger();
