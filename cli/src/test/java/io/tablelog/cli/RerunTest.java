@@ -40,4 +40,16 @@ class RerunTest {
     assertThat(rerun.output()).contains("Already committed as version 2");
     assertThat(rerun.errorOutput()).contains("a restore undid this batch");
   }
+
+  @Test
+  void answersRerunOfRestoreByTimestampWithoutResolvingIt() {
+    String[] restore = {
+      "restore", "t", "--timestamp=2999-01-01T00:00:00Z", "--writer-id=r", "--batch=1"
+    };
+    runner.runText(restore);
+    // Like the time of an expired version, this one selects no retained version.
+    restore[2] = "--timestamp=2000-01-01T00:00:00Z";
+
+    assertThat(runner.runText(restore)).contains("Already committed as version 3");
+  }
 }

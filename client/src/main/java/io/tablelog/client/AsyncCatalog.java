@@ -31,6 +31,7 @@ import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -193,7 +194,7 @@ public final class AsyncCatalog {
                         throw createNotFoundException(name);
                       }
                       checkArgument(!head.getExists(), "Table %s has not been dropped", name);
-                      return FormatUpgrade.raiseFormatVersion(service, name, head);
+                      return FormatUpgrade.raiseFormatVersion(this, service, name, head);
                     }));
   }
 
@@ -297,6 +298,15 @@ public final class AsyncCatalog {
         () -> leases.openLease(target, HeldLease.Kind.TRANSACTION, timeout));
   }
 
+  StorageCalls createStorageCalls() {
+    return new StorageCalls(scheduler, settings.requestTimeout());
+  }
+
+  /** Returns, by address, a service that uses only that server. */
+  Map<String, TableService> createMemberServices() {
+    return router.createMemberServices(settings.requestTimeout(), this::describeDelay);
+  }
+
   private TableCreator createCreator(String name) {
     return new TableCreator(this, scheduler, createService(scheduler), name);
   }
@@ -325,7 +335,15 @@ public final class AsyncCatalog {
     PartStore parts =
         new PartStore(
             new PrefixedObjectStore(warehouse, target.table()), partCache, target.scheduler());
-    return new TableSession(target, service, parts, plans, version, definitionVersion, definition);
+    return new TableSession(
+        target,
+        service,
+        parts,
+        plans,
+        settings.requestTimeout(),
+        version,
+        definitionVersion,
+        definition);
   }
 
   private AsyncTable createHandle(TableSession session) {

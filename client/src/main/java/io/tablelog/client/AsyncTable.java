@@ -70,8 +70,10 @@ public final class AsyncTable {
   public CompletableFuture<String> getId() {
     return Failures.callTranslated(
         () ->
-            new LogReader(getName(), getObjectStore(), new LogCache(0))
-                .readFile(1)
+            session
+                .getStorageCalls()
+                .callForRead(
+                    () -> new LogReader(getName(), getObjectStore(), new LogCache(0)).readFile(1))
                 .thenApply(first -> first.body().getAttemptId() + "-" + session.getIncarnation()));
   }
 
@@ -207,7 +209,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Boolean> upgradeFormat() {
-    return new FormatUpgrade(this, session).upgradeTable();
+    return new FormatUpgrade(catalog, this, session).upgradeTable();
   }
 
   public CompletableFuture<List<LeaseInfo>> getLeases() {
@@ -227,13 +229,18 @@ public final class AsyncTable {
   public CompletableFuture<Void> renewLease(long leaseId) {
     return Failures.callTranslated(
         () ->
-            session
-                .getLeaseTarget()
-                .renewLease(RenewLease.newBuilder().setLeaseId(leaseId).build()));
+            checkNotDropped()
+                .thenCompose(
+                    unused ->
+                        session
+                            .getLeaseTarget()
+                            .renewLease(RenewLease.newBuilder().setLeaseId(leaseId).build())));
   }
 
   public CompletableFuture<Void> releaseLease(long leaseId) {
-    return Failures.callTranslated(() -> session.getLeaseTarget().closeLease(leaseId));
+    return Failures.callTranslated(
+        () ->
+            checkNotDropped().thenCompose(unused -> session.getLeaseTarget().closeLease(leaseId)));
   }
 
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
@@ -271,6 +278,11 @@ public final class AsyncTable {
     return catalog
         .checkOutsideTables(location, list)
         .thenCompose(unused -> commitExistingFiles(change, list, batch, "import", check));
+  }
+
+  /** Precedes work by name or by lease id, which would otherwise reach a later table. */
+  CompletableFuture<Void> checkNotDropped() {
+    return getSnapshot(Duration.ZERO).thenAccept(head -> {});
   }
 
   BatchId generateBatchId() {
@@ -370,8 +382,13 @@ public final class AsyncTable {
     return beginBlindCommit(operation)
         .thenCompose(
             staging ->
-                Failures.callTranslated(
-                        () -> FileSets.stageFiles(files, staging.createPartWriter()))
+                session
+                    .getStorageCalls()
+                    .callForCommit(() -> FileSets.stageFiles(files, staging.createPartWriter()))
+                    .exceptionally(
+                        failure -> {
+                          throw Failures.translatePreparationFailure(failure);
+                        })
                     .thenCompose(commitSet)
                     .whenComplete(
                         (committed, failure) -> {

@@ -19,6 +19,8 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.HoldResponse;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -26,7 +28,6 @@ import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * futures must not block.
  */
 public final class AsyncTransaction {
+  private static final int LOOKUP_CONCURRENCY = 8;
+
   private final TableSession session;
   private final HeldLease lease;
   private final HoldState hold;
@@ -256,16 +259,14 @@ public final class AsyncTransaction {
 
   public CompletableFuture<List<Change>> advanceReadVersion() {
     return Failures.callTranslated(
-        () ->
-            hold.takeGrant()
-                .map(grant -> advanceTo(session.acceptHead(grant.getHead()), grant.getChanges()))
-                .orElseGet(this::advanceToHead));
+        () -> hold.takeGrant().map(this::advanceUnderHold).orElseGet(this::advanceToHead));
   }
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {
     return completeRemovals()
         .thenCompose(
             unused -> commit.sendRequest(batch, this::createRequest, this::createDefaultCheck))
+        .exceptionallyCompose(failure -> resolveUnsentCommit(batch, failure))
         .whenComplete(
             (committed, failure) -> {
               if (failure != null
@@ -339,6 +340,40 @@ public final class AsyncTransaction {
             });
   }
 
+  /**
+   * Decides a commit whose request cannot be built, because its table or version is gone. Another
+   * run may have committed the batch.
+   */
+  private CompletableFuture<Committed> resolveUnsentCommit(BatchId batch, Throwable wrapped) {
+    Throwable failure = Futures.unwrapFailure(wrapped);
+    if (!(failure instanceof TableNotFoundException
+        || failure instanceof VersionUnavailableException)) {
+      return CompletableFuture.failedFuture(wrapped);
+    }
+    String message = String.valueOf(failure.getMessage());
+    CommitRefusedException refusal =
+        failure instanceof TableNotFoundException
+            ? new TableDroppedException(message)
+            : new VersionExpiredException(message);
+    ReadRequest lookup =
+        ReadRequest.newBuilder()
+            .setTable(session.getName())
+            .setBatch(batch.toKey(session.getIncarnation()))
+            .build();
+    return session
+        .getService()
+        .readSnapshot(lookup)
+        .thenCompose(
+            head ->
+                BatchHistory.findDuplicate(
+                    session.getService(), session.getName(), head, batch, commit.getOperation()))
+        .thenApply(duplicate -> duplicate.orElseThrow(() -> refusal))
+        .exceptionally(
+            cause -> {
+              throw Failures.translateCommitFailure(cause);
+            });
+  }
+
   private CompletableFuture<CommitResponse> sendConflictCheck(CommitRequest request) {
     return session
         .getService()
@@ -391,6 +426,15 @@ public final class AsyncTransaction {
         .build();
   }
 
+  private CompletableFuture<List<Change>> advanceUnderHold(HoldResponse grant) {
+    Snapshot granted = session.acceptHead(grant.getHead());
+    CompletableFuture<Snapshot> target =
+        granted.getVersion() >= session.getHighestVersion()
+            ? completedFuture(granted)
+            : session.readSnapshot(TableSession.selectAtLeast(session.getHighestVersion()));
+    return target.thenCompose(head -> advanceTo(head, grant.getChanges()));
+  }
+
   private CompletableFuture<List<Change>> advanceToHead() {
     return session
         .readSnapshot(TableSession.selectHead(Duration.ZERO))
@@ -405,7 +449,7 @@ public final class AsyncTransaction {
       int readCount = reads.size();
       BoundPredicate readSet = BoundPredicate.or(reads);
       BoundPredicate scanned =
-          compactionScans.isEmpty() ? readSet : BoundPredicate.or(compactionScans);
+          BoundPredicate.coverPredicates(compactionScans.isEmpty() ? reads : compactionScans);
 
       BoundPredicate filter =
           commit.removesOnlyMatches(scanned) ? scanned : BoundPredicate.ALWAYS_TRUE;
@@ -436,12 +480,33 @@ public final class AsyncTransaction {
                     filter,
                     addChange);
               })
+          .thenCompose(
+              unused ->
+                  filter.equals(readSet)
+                      ? completedFuture(changes)
+                      : Futures.mapConcurrently(
+                          changes, LOOKUP_CONCURRENCY, change -> pruneRemovals(change, readSet)))
           .thenApply(
-              unused -> {
+              pruned -> {
                 finishAdvance(readVersion, readCount, head);
-                return Collections.unmodifiableList(changes);
+                return pruned.stream().filter(ChangeReader::hasEffect).toList();
               });
     }
+  }
+
+  /** Drops the removals that match {@code readSet} only because they omit statistics. */
+  private CompletableFuture<Change> pruneRemovals(Change change, BoundPredicate readSet) {
+    StatisticsSelection statistics = StatisticsSelection.of(readSet.getFieldIds());
+    return new StatisticsLoader(session, statistics, change.entry().version() - 1)
+        .loadStatistics(change.removedFiles(), statistics::isOmittedFrom)
+        .thenApply(
+            files ->
+                new Change(
+                    change.entry(),
+                    change.addedFiles(),
+                    files.stream()
+                        .filter(file -> commit.removesFile(file) || readSet.mayMatch(file))
+                        .toList()));
   }
 
   private void finishAdvance(long readVersion, int readCount, Snapshot head) {

@@ -13,7 +13,6 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.TableService;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,11 +134,9 @@ final class BatchHistory {
 
   private static CompletableFuture<Committed> describeDuplicate(
       TableService service, String table, BatchId batch, long version) {
-    return service
-        .readSnapshot(ReadRequest.newBuilder().setTable(table).setIncludesRestores(true).build())
+    return RestoreHistory.findUndoingRestore(service, table, version)
         .thenApply(
-            head -> {
-              OptionalLong restore = RestoreHistory.findListedRestore(head.getRestores(), version);
+            restore -> {
               if (restore.isPresent()) {
                 LOGGER.warn(
                     "Batch {} of writerId={} is a duplicate, but the restore in version {} of table {} undid it; use a new batch number to apply it again",

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.schema.Utf8Text;
 import java.io.Serializable;
 
 /**
@@ -74,11 +75,6 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
         name,
         text.length(),
         maxLength);
-    // UTF-8 encodes every unpaired surrogate as "?", which would make distinct ids equal.
-    checkArgument(
-        text.codePoints()
-            .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE),
-        "%s contains an unpaired surrogate",
-        name);
+    Utf8Text.checkEncodable(name, text);
   }
 }

@@ -7,7 +7,9 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.routing.RoutingSettings;
+import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.routing.ServerRouter;
+import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.state.LeaseHolders;
@@ -178,7 +180,10 @@ public final class CatalogBuilder {
             ? ServerRouter.createDirect(clientScheduler, engines)
             : createRouter(
                 clientScheduler,
-                connections,
+                Maps.transformValues(
+                    connections,
+                    new StoreIdentity(new HedgingObjectStore(store, clientScheduler))
+                        ::guardConnection),
                 new FallbackService(engines, holder.getTokenFingerprint()));
     return new Catalog(
         new AsyncCatalog(clientScheduler, store, router, settings),
@@ -196,7 +201,7 @@ public final class CatalogBuilder {
 
   private ServerRouter createRouter(
       Scheduler clientScheduler,
-      Map<String, GrpcConnection> connections,
+      Map<String, ServerConnection> connections,
       FallbackService fallback) {
     return new ServerRouter(
         clientScheduler,

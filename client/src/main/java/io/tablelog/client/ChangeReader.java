@@ -73,6 +73,11 @@ final class ChangeReader {
 
   CompletableFuture<VersionPage<Change>> loadChanges(
       ChangesResponse page, BoundPredicate predicate) {
+    return session.getStorageCalls().callForRead(() -> loadPage(page, predicate));
+  }
+
+  private CompletableFuture<VersionPage<Change>> loadPage(
+      ChangesResponse page, BoundPredicate predicate) {
     List<TimestampedEntry> entries = limitFileCount(page.getEntriesList());
     long coveredVersion =
         entries.size() == page.getEntriesCount()

@@ -56,7 +56,19 @@ final class Failures {
             || translated instanceof PermissionDeniedException
             || (Futures.unwrapFailure(failure) instanceof ServiceException service
                 && service.getCode() == ServiceException.Code.INVALID_REQUEST);
-    return isConclusive
+    return isConclusive ? translated : createUnknownOutcome(translated);
+  }
+
+  /** Translates the failure of a read about a duplicate, which may be the caller's own commit. */
+  static RuntimeException translateConfirmationFailure(Throwable failure) {
+    RuntimeException translated = translateFailure(failure);
+    return translated instanceof BatchReusedException
+        ? translated
+        : createUnknownOutcome(translated);
+  }
+
+  private static RuntimeException createUnknownOutcome(RuntimeException translated) {
+    return translated instanceof CommitOutcomeUnknownException
         ? translated
         : new CommitOutcomeUnknownException(
             "The commit's outcome is unknown; retry with the same batch id: "
@@ -66,8 +78,11 @@ final class Failures {
 
   /** Translates the failure of a step before a commit is sent. An earlier call may have sent it. */
   static RuntimeException translatePreparationFailure(Throwable failure) {
-    return Futures.unwrapFailure(failure) instanceof IllegalArgumentException invalid
-        ? invalid
+    Throwable cause = Futures.unwrapFailure(failure);
+    return cause instanceof IllegalArgumentException
+            || cause instanceof TableNotFoundException
+            || cause instanceof VersionUnavailableException
+        ? (RuntimeException) cause
         : translateCommitFailure(failure);
   }
 

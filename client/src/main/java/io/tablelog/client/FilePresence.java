@@ -21,8 +21,12 @@ record FilePresence(TableSession session) {
     // The commit loop judges the paths that belong to no lease.
     List<String> leased =
         paths.stream().filter(path -> Upload.parseDataKey(path).isPresent()).distinct().toList();
-    return Futures.mapConcurrently(
-            leased, CONCURRENCY, session.getParts().getObjectStore()::headObject)
+    return session
+        .getStorageCalls()
+        .callForCommit(
+            () ->
+                Futures.mapConcurrently(
+                    leased, CONCURRENCY, session.getParts().getObjectStore()::headObject))
         .thenCompose(
             objects -> {
               int missingIndex = objects.indexOf(Optional.empty());

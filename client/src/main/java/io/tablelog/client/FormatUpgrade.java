@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * files, with one entry for each page of them. A rerun finishes an interrupted upgrade.
  */
 final class FormatUpgrade {
+  private final AsyncCatalog catalog;
   private final AsyncTable table;
   private final TableSession session;
 
@@ -31,7 +32,8 @@ final class FormatUpgrade {
 
   private boolean hasNumberedFiles;
 
-  FormatUpgrade(AsyncTable table, TableSession session) {
+  FormatUpgrade(AsyncCatalog catalog, AsyncTable table, TableSession session) {
+    this.catalog = catalog;
     this.table = table;
     this.session = session;
   }
@@ -40,7 +42,8 @@ final class FormatUpgrade {
   CompletableFuture<Boolean> upgradeTable() {
     return session
         .sendRead(ReadRequest.newBuilder())
-        .thenCompose(head -> raiseFormatVersion(session.getService(), session.getName(), head))
+        .thenCompose(
+            head -> raiseFormatVersion(catalog, session.getService(), session.getName(), head))
         .thenCompose(
             raised ->
                 Futures.repeatStep(this::numberNextPage)
@@ -99,13 +102,7 @@ final class FormatUpgrade {
 
   /** Yields false if {@code head} already has the current format. */
   static CompletableFuture<Boolean> raiseFormatVersion(
-      TableService service, String name, ReadResponse head) {
-    if (!head.hasFormat()) {
-      throw new TablelogException(
-          "A server of table %s implements only format version 1; upgrade all servers first"
-              .formatted(name),
-          null);
-    }
+      AsyncCatalog catalog, TableService service, String name, ReadResponse head) {
     if (head.getFormat().getVersion() >= TableFormats.CURRENT.getVersion()) {
       return completedFuture(false);
     }
@@ -115,6 +112,31 @@ final class FormatUpgrade {
             .setRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT))
             .build();
     // The only refusal is for a table that another request, or a copy of this one, has upgraded.
-    return Failures.callTranslated(() -> service.submitCommit(request)).thenApply(unused -> true);
+    return Failures.callTranslated(
+            () -> checkMembers(catalog, name).thenCompose(unused -> service.submitCommit(request)))
+        .thenApply(unused -> true);
+  }
+
+  /** Fails unless every server answers and implements the format, since any may have to commit. */
+  private static CompletableFuture<Void> checkMembers(AsyncCatalog catalog, String name) {
+    ReadRequest request = ReadRequest.newBuilder().setTable(name).build();
+    return CompletableFuture.allOf(
+        catalog.createMemberServices().entrySet().stream()
+            .map(
+                member ->
+                    member
+                        .getValue()
+                        .readSnapshot(request)
+                        .thenAccept(head -> checkMember(member.getKey(), head)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static void checkMember(String address, ReadResponse head) {
+    if (!head.hasFormat()) {
+      throw new TablelogException(
+          "Server %s implements only format version 1; upgrade all servers first"
+              .formatted(address),
+          null);
+    }
   }
 }

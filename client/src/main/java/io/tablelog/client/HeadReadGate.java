@@ -6,6 +6,8 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
@@ -24,19 +26,41 @@ final class HeadReadGate {
   private static final Duration INITIAL_ACKNOWLEDGEMENT_DELAY = Duration.ofMillis(20);
 
   private final Scheduler scheduler;
+  private final Duration requestTimeout;
   private volatile CompletableFuture<Void> readsAllowed = completedFuture(null);
   private volatile CompletableFuture<Void> acknowledgementsAllowed = completedFuture(null);
 
-  HeadReadGate(Scheduler scheduler) {
+  HeadReadGate(Scheduler scheduler, Duration requestTimeout) {
     this.scheduler = scheduler;
+    this.requestTimeout = requestTimeout;
   }
 
+  /** A read that has to wait gets one request timeout for the wait and the read together. */
   <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
-    return startAfter(readsAllowed, read);
+    CompletableFuture<Void> allowed = readsAllowed;
+    if (allowed.isDone()) {
+      return read.get();
+    }
+    Executor executor = scheduler.getReadCallbackExecutor();
+    CompletableFuture<T> result = allowed.thenComposeAsync(unused -> read.get(), executor);
+    Runnable failRead =
+        () ->
+            result.completeExceptionally(
+                new TableUnavailableException(
+                    "A read did not end within the request timeout of %d ms, because it waited for a slow read of the same table handle"
+                        .formatted(requestTimeout.toMillis()),
+                    new TimeoutException()));
+    Scheduler.Cancellable deadline =
+        scheduler.scheduleTask(requestTimeout, () -> executor.execute(failRead));
+    return result.whenComplete((value, failure) -> deadline.cancelTask());
   }
 
   <T> CompletableFuture<T> acknowledgeCommit(Supplier<CompletableFuture<T>> acknowledgement) {
-    return startAfter(acknowledgementsAllowed, acknowledgement);
+    CompletableFuture<Void> allowed = acknowledgementsAllowed;
+    return allowed.isDone()
+        ? acknowledgement.get()
+        : allowed.thenComposeAsync(
+            unused -> acknowledgement.get(), scheduler.getCommitCallbackExecutor());
   }
 
   /** Starts {@code read}, which includes any further repetitions. */
@@ -55,12 +79,5 @@ final class HeadReadGate {
           acknowledgementsAllowed.thenCompose(unused -> ended.runAfterEither(delayed, () -> {}));
     }
     return Futures.callOperation(read).whenComplete((result, failure) -> ended.complete(null));
-  }
-
-  private <T> CompletableFuture<T> startAfter(
-      CompletableFuture<Void> allowed, Supplier<CompletableFuture<T>> call) {
-    return allowed.isDone()
-        ? call.get()
-        : allowed.thenComposeAsync(unused -> call.get(), scheduler);
   }
 }

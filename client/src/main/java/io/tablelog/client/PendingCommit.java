@@ -15,12 +15,14 @@ import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Utf8Text;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,8 @@ final class PendingCommit {
   /** Set while a request may land. Until it is refused, only that request may be sent. */
   private @Nullable SentRequest sent;
 
+  private boolean hasUnknownOutcome;
+
   private record SentRequest(
       BatchId batch, DefinitionCheck check, CompletableFuture<CommitRequest> request) {}
 
@@ -87,6 +91,7 @@ final class PendingCommit {
 
   synchronized void setOperation(String operation) {
     checkModifiable();
+    Utf8Text.checkEncodable("operation", operation);
     this.operation = operation;
   }
 
@@ -216,7 +221,7 @@ final class PendingCommit {
   }
 
   synchronized CompletableFuture<FileSet> stageRemovals() {
-    return removed.createSet(maxUnstagedByteCount, CompletableFuture::completedFuture);
+    return createSet(removed, maxUnstagedByteCount, CompletableFuture::completedFuture);
   }
 
   /** Stages what the commit that {@code request} starts would otherwise have to stage. */
@@ -304,11 +309,12 @@ final class PendingCommit {
   private CompletableFuture<Void> addFileSets(
       CommitRequest.Builder request, long maxAmendedByteCount) {
     CommitRequest template = request.build();
-    return added
-        .createSet(
-            maxAmendedByteCount, files -> StatisticsLoader.completeFiles(session, files, template))
+    return createSet(
+            added,
+            maxAmendedByteCount,
+            files -> StatisticsLoader.completeFiles(session, files, template))
         .thenAcceptBoth(
-            removed.createSet(maxAmendedByteCount, CompletableFuture::completedFuture),
+            createSet(removed, maxAmendedByteCount, CompletableFuture::completedFuture),
             (addedSet, removedSet) ->
                 request
                     .getRecordBuilder()
@@ -316,6 +322,20 @@ final class PendingCommit {
                     .getDataBuilder()
                     .setAdded(addedSet)
                     .setRemoved(removedSet));
+  }
+
+  private CompletableFuture<FileSet> createSet(
+      PendingFiles files,
+      long maxAmendedByteCount,
+      Function<List<DataFile>, CompletableFuture<List<DataFile>>> describeFiles) {
+    return session
+        .getStorageCalls()
+        .callForCommit(
+            () -> {
+              synchronized (this) {
+                return files.createSet(maxAmendedByteCount, describeFiles);
+              }
+            });
   }
 
   private synchronized Stream<String> streamNewPaths(DataFile addition) {
@@ -345,7 +365,14 @@ final class PendingCommit {
       // The refusal may concern another lease, so this one is renewed for its remaining users.
       lease.retireLease();
     }
-    if (failure instanceof CommitRefusedException || failure instanceof IllegalArgumentException) {
+    forgetRejectedRequest(attempt, failure);
+  }
+
+  /** Only a refusal also holds for the copies that earlier calls have sent. */
+  private synchronized void forgetRejectedRequest(SentRequest attempt, Throwable failure) {
+    hasUnknownOutcome |= failure instanceof CommitOutcomeUnknownException;
+    if (failure instanceof CommitRefusedException
+        || (failure instanceof IllegalArgumentException && !hasUnknownOutcome)) {
       forgetRequest(attempt);
     }
   }
@@ -353,6 +380,7 @@ final class PendingCommit {
   private synchronized void forgetRequest(SentRequest attempt) {
     if (attempt.equals(sent)) {
       sent = null;
+      hasUnknownOutcome = false;
     }
   }
 }

@@ -9,10 +9,13 @@ import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.part.PartStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Gives the changes up to a baseline one form, however far their redaction has come. A file that
@@ -63,20 +66,37 @@ final class RedactedChanges {
     return isRedacted(change)
         ? new Change(
             change.entry(),
-            resolveList(change.addedFiles()),
-            resolveList(change.removedFiles()),
+            change.addedFiles().stream()
+                .map(this::resolveFile)
+                .filter(predicate::mayMatch)
+                .toList(),
+            resolveRemovals(change),
             /* isRedacted= */ true)
         : change;
   }
 
-  private List<DataFile> resolveList(List<DataFile> files) {
-    return files.stream()
-        .map(
-            file ->
-                filesByContentHash
-                    .getOrDefault(FileRedaction.getContentHash(file), file)
-                    .withAttributes(file.getAttributes()))
-        .filter(predicate::mayMatch)
-        .toList();
+  /**
+   * The baseline holds a file that has left the table only after a restore. An earlier baseline may
+   * have lacked it, and so passed its addition through every filter. Its removal must pass too.
+   */
+  private List<DataFile> resolveRemovals(Change change) {
+    Set<Long> addedHashes =
+        change.addedFiles().stream().map(FileRedaction::getContentHash).collect(Collectors.toSet());
+    List<DataFile> removals = new ArrayList<>();
+    for (DataFile file : change.removedFiles()) {
+      DataFile resolved = resolveFile(file);
+      if (predicate.mayMatch(resolved)) {
+        removals.add(resolved);
+      } else if (!addedHashes.contains(FileRedaction.getContentHash(file))) {
+        removals.add(FileRedaction.redactFile(file));
+      }
+    }
+    return List.copyOf(removals);
+  }
+
+  private DataFile resolveFile(DataFile file) {
+    return filesByContentHash
+        .getOrDefault(FileRedaction.getContentHash(file), file)
+        .withAttributes(file.getAttributes());
   }
 }

@@ -3,15 +3,16 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.RestoreList;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableService;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -42,11 +43,14 @@ final class RestoreHistory {
         .thenApply(unused -> history.followRestores());
   }
 
-  /** Considers only the restores that cleanup has not passed, and so reads no log object. */
-  static OptionalLong findListedRestore(RestoreList list, long commitVersion) {
+  /** Like the other form, for a duplicate, whose commit may be in a dropped or replaced table. */
+  static CompletableFuture<OptionalLong> findUndoingRestore(
+      TableService service, String table, long commitVersion) {
     RestoreHistory history = new RestoreHistory(commitVersion);
-    history.addListedRestores(list);
-    return history.followRestores();
+    return service
+        .readSnapshot(ReadRequest.newBuilder().setTable(table).setIncludesRestores(true).build())
+        .thenCompose(head -> history.collectRestores(service, table, head))
+        .thenApply(unused -> history.followRestores());
   }
 
   private void addListedRestores(RestoreList list) {
@@ -54,7 +58,6 @@ final class RestoreHistory {
         .forEach(restore -> restores.put(restore.getVersion(), restore.getRestoredVersion()));
   }
 
-  /** The table state lists the restores that cleanup has not passed; the log has the others. */
   private CompletableFuture<Void> loadRestores(TableSession session, ReadResponse head) {
     checkArgument(
         1 <= commitVersion && commitVersion <= head.getVersion(),
@@ -66,15 +69,26 @@ final class RestoreHistory {
       // A replacement has overwritten the commit, whatever restores preceded it.
       return completedFuture(null);
     }
+    return collectRestores(session.getService(), session.getName(), head);
+  }
+
+  /** The table state lists the restores that cleanup has not passed; the log has the others. */
+  private CompletableFuture<Void> collectRestores(
+      TableService service, String table, ReadResponse head) {
     addListedRestores(head.getRestores());
     long lastUnlistedVersion =
         head.hasRestores() ? head.getRestores().getAfterVersion() : head.getVersion();
+    ChangesRequest.Builder request =
+        ChangesRequest.newBuilder()
+            .setTable(table)
+            .setAcceptsRedacted(true)
+            .setThroughVersion(lastUnlistedVersion);
     return Futures.repeatStep(
         () ->
             scannedVersion >= lastUnlistedVersion
                 ? completedFuture(false)
-                : new ChangeReader(session, /* acceptsRedacted= */ true)
-                    .readEntries(scannedVersion, lastUnlistedVersion, BoundPredicate.ALWAYS_TRUE)
+                : service
+                    .readChanges(request.setAfterVersion(scannedVersion).build())
                     .thenAccept(this::addRestores)
                     .thenApply(unused -> true));
   }

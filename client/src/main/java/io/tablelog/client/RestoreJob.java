@@ -10,11 +10,13 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Commits the difference between the head and a retained version. */
 final class RestoreJob {
@@ -31,6 +33,9 @@ final class RestoreJob {
   private final Snapshot target;
   private final Set<DataFile> additions = new LinkedHashSet<>();
   private final Set<DataFile> removals = new LinkedHashSet<>();
+
+  /** The target's own descriptions of removed files. A restore may have renumbered them since. */
+  private final Map<DataFile, DataFile> targetDescriptions = new HashMap<>();
 
   RestoreJob(TableSession session, AsyncTransaction transaction, Snapshot target) {
     this.session = session;
@@ -67,7 +72,8 @@ final class RestoreJob {
   private void undoChange(Change change) {
     for (DataFile file : change.removedFiles()) {
       if (!removals.remove(file)) {
-        additions.add(file);
+        DataFile original = targetDescriptions.computeIfAbsent(file, Function.identity());
+        additions.add(original.hasLineage() ? original : file);
       }
     }
     change.addedFiles().forEach(this::undoAddition);

@@ -5,6 +5,7 @@ import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.Verification;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
@@ -312,6 +313,7 @@ public final class Table {
    * @return false if another writer published one first
    */
   public boolean writeCheckpoint() {
+    checkNotDropped();
     return catalog.writeCheckpoint(getName());
   }
 
@@ -334,12 +336,22 @@ public final class Table {
 
   /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
   public Verification verifyTable() {
+    // Verification reports the damage that makes a head unreadable.
+    Blocking.awaitResult(
+        table
+            .checkNotDropped()
+            .exceptionally(
+                failure -> {
+                  if (Futures.unwrapFailure(failure) instanceof TableNotFoundException dropped) {
+                    throw dropped;
+                  }
+                  return null;
+                }));
     return catalog.verifyTable(getName());
   }
 
-  /** Cleanup works by name, and must not apply this handle's options to a later table. */
   private void checkNotDropped() {
-    var unused = getSnapshot();
+    Blocking.awaitResult(table.checkNotDropped());
   }
 
   private static <T> Iterable<T> iterateVersions(

@@ -57,6 +57,7 @@ final class TableSession {
   private final LeaseTarget target;
   private final TableService service;
   private final HeadReadGate headReads;
+  private final StorageCalls storageCalls;
   private final PartStore parts;
   private final PlanCache plans;
   private final AtomicLong highestVersion;
@@ -69,12 +70,14 @@ final class TableSession {
       TableService service,
       PartStore parts,
       PlanCache plans,
+      Duration requestTimeout,
       long version,
       long definitionVersion,
       TableDefinition definition) {
     this.target = target;
     this.service = service;
-    this.headReads = new HeadReadGate(target.scheduler());
+    this.headReads = new HeadReadGate(target.scheduler(), requestTimeout);
+    this.storageCalls = new StorageCalls(target.scheduler(), requestTimeout);
     this.parts = parts;
     this.plans = plans;
     this.highestVersion = new AtomicLong(version);
@@ -103,6 +106,14 @@ final class TableSession {
 
   LeaseTarget getLeaseTarget() {
     return target;
+  }
+
+  StorageCalls getStorageCalls() {
+    return storageCalls;
+  }
+
+  long getHighestVersion() {
+    return highestVersion.get();
   }
 
   PartStore getParts() {
@@ -254,7 +265,11 @@ final class TableSession {
     Entry entry = request.getRecord().getEntry();
     CompletableFuture<Committed> duplicate =
         BatchHistory.confirmDuplicate(
-            service, getName(), BatchId.fromEntry(entry), entry.getOperation(), version);
+                service, getName(), BatchId.fromEntry(entry), entry.getOperation(), version)
+            .exceptionally(
+                failure -> {
+                  throw Failures.translateConfirmationFailure(failure);
+                });
     // The original may have set another definition. If the read fails, the next commit gets it.
     return request.hasAlteration()
         ? readSnapshot(selectAtLeast(version))

@@ -108,6 +108,38 @@ class OmittedStatisticsTest extends DirectModeFixture {
     assertThat(scanAllStatistics()).containsExactly(List.of(ID, SCORE));
   }
 
+  @Test
+  void decidesACommitWhoseStatisticsCannotBeLoadedAfterADrop() {
+    BatchId batch = BatchId.of("delete", 1);
+    appendFiles(1);
+    try (Transaction delete = scores.beginTransaction();
+        Transaction original = scores.beginTransaction()) {
+      delete.replaceVector(
+          delete.scanFiles(Predicates.equal("id", 12)).get(0),
+          new DeletionVector(delete.getFileAllocator().allocateVectorPath(), 4, 40, 1, 1000));
+      original.commitBatch(batch);
+      catalog.dropTable("scores");
+
+      assertThatThrownBy(delete::commitWithoutBatchId).isInstanceOf(TableDroppedException.class);
+      assertThat(delete.commitBatch(batch)).isEqualTo(new Committed(3, true));
+    }
+  }
+
+  @Test
+  void advancesPastAnUnrelatedRemovalIfItRemovesFilesThatItHasNotRead() {
+    appendFiles(2);
+    List<DataFile> files = scores.planScan(Predicates.alwaysTrue()).files();
+    try (Transaction transaction = scores.beginTransaction()) {
+      transaction.recordRead(Predicates.equal("score", 60));
+      transaction.removeFiles(files.subList(0, 1));
+      removeAllFiles();
+
+      assertThat(transaction.advanceReadVersion())
+          .flatMap(Change::removedFiles)
+          .containsExactly(files.get(0));
+    }
+  }
+
   private long appendFiles(int fileCount) {
     try (Append append = scores.beginAppend()) {
       append.addFiles(

@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +50,36 @@ class TableCreationTest extends DirectModeFixture {
     }
     assertThat(catalog.findCreation("copy", BATCH, "create")).contains(new Committed(2, true));
     assertThat(catalog.loadTable("copy").getLeases()).isEmpty();
+  }
+
+  @Test
+  void hasNoEmptyVersionBetweenItsCreateAndDataEntries() {
+    long version = replaceTable(BATCH).version();
+    Table replaced = catalog.loadTable("tags");
+
+    assertThatThrownBy(() -> replaced.getSnapshotAt(version - 1))
+        .isInstanceOf(VersionUnavailableException.class)
+        .hasMessageContaining("read version " + version);
+    assertThatThrownBy(() -> replaced.restoreVersion(version - 1))
+        .isInstanceOf(VersionUnavailableException.class);
+    assertThat(replaced.readChanges(0, version, Predicates.alwaysTrue())).hasSize(2);
+  }
+
+  @Test
+  void keepsAHandleOfTheReplacedTableFromTheNewOne() {
+    replaceTable(BATCH);
+    Table replaced = catalog.loadTable("tags");
+    try (DurableLease lease = replaced.openLease(Duration.ofHours(1))) {
+      List<ThrowingCallable> calls =
+          List.of(
+              table::verifyTable,
+              table::writeCheckpoint,
+              () -> table.renewLease(lease.getId()),
+              () -> table.releaseLease(lease.getId()));
+
+      calls.forEach(call -> assertThatThrownBy(call).isInstanceOf(TableNotFoundException.class));
+      assertThat(replaced.getLeases()).hasSize(1);
+    }
   }
 
   @Test

@@ -146,6 +146,7 @@ final class CheckedTable {
                         })
                     .thenApply(
                         files -> {
+                          intent.amountFieldId = Row.getAmountFieldId(append.getDefinition());
                           append.addFiles(files);
                           append.setOperation(intent.label);
                           return new PreparedAppend(this, append, intent, files);
@@ -173,7 +174,11 @@ final class CheckedTable {
               if (failure instanceof CommitRefusedException refusal) {
                 checkRefusal(batch, operation, intent, earlier, refusal);
                 loop.checkInvariant(
-                    !isBlind || !(refusal instanceof CommitConflictException),
+                    !isBlind
+                        || !(refusal instanceof CommitConflictException)
+                        || (intent != null
+                            && intent.amountFieldId != 0
+                            && intent.amountFieldId != model.getAmountFieldId()),
                     "P4: a blind append was refused for a conflict",
                     batch);
               }
@@ -207,13 +212,17 @@ final class CheckedTable {
             .thenAccept(
                 plan -> {
                   loop.checkInvariant(
-                      plan.snapshot().getVersion() == version, "P2: wrong version", version);
+                      plan.snapshot().getVersion() == version
+                          && !model.precedesCreatedRows(version),
+                      "P2: wrong version",
+                      version);
                   checkFiles(plan.snapshot(), filter, plan.files());
                 }),
         VersionUnavailableException.class,
         failure -> {
           loop.checkInvariant(
-              version < Math.max(incarnation, model.protection.getOldestRetainedVersion()),
+              version < Math.max(incarnation, model.protection.getOldestRetainedVersion())
+                  || model.precedesCreatedRows(version),
               "P5: a retained version is unavailable",
               version);
           return completedFuture(null);

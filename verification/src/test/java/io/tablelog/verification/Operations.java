@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.ScanPlan;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
@@ -134,6 +135,8 @@ final class Operations {
   private RewriteJob drawJob(RewriteJob.Plan plan, AsyncTransaction transaction) {
     transaction.requestHold(loop.drawChance(0.5) ? Duration.ofSeconds(5) : Duration.ZERO);
     transaction.setPreviewListener(files -> {});
+    // A hold delays no schema change, and the job asserts that it has no conflict during one.
+    transaction.setDefinitionCheck(DefinitionCheck.NONE);
     if (transaction.getSnapshot().getFormatVersion() < 2
         || !plan.rewritesMatches()
         || loop.drawChance(0.3)) {
@@ -293,7 +296,11 @@ final class Operations {
 
   private List<SchemaChange> drawSchemaChanges() {
     String column = "c" + table.client.node().createUniqueId();
-    return List.of(SchemaChange.addColumn(column, PrimitiveType.INT));
+    return loop.drawChance(0.3)
+        ? List.of(
+            SchemaChange.renameColumn("amount", column),
+            SchemaChange.addColumn("amount", PrimitiveType.BIGINT))
+        : List.of(SchemaChange.addColumn(column, PrimitiveType.INT));
   }
 
   private CompletableFuture<Void> runSometimes(Supplier<CompletableFuture<Void>> step) {

@@ -12,6 +12,7 @@ import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -68,6 +69,9 @@ final class ReferenceModel {
     boolean refused;
     boolean committed;
 
+    /** The field id under which an append wrote the column "amount", or 0. */
+    int amountFieldId;
+
     private Intent(String operation, int index, UnaryOperator<List<Row>> transaction) {
       this.operation = operation;
       this.label = operation + ": intent " + index;
@@ -99,6 +103,7 @@ final class ReferenceModel {
   private final List<Stamp> stamps = new ArrayList<>();
   private final Set<Long> receiptIds = new HashSet<>();
   private long sequence;
+  private int amountFieldId;
 
   ReferenceModel(EventLoop loop, SimulatedStorage storage) {
     this.loop = loop;
@@ -121,6 +126,17 @@ final class ReferenceModel {
 
   long getSequence() {
     return sequence;
+  }
+
+  /** Returns the id of the field that has the name "amount" at the head. */
+  int getAmountFieldId() {
+    return amountFieldId;
+  }
+
+  /** Returns whether version {@code number} is the create entry of a creation with files. */
+  boolean precedesCreatedRows(long number) {
+    Version version = getVersion(number);
+    return version.incarnation() == number && version.intent() != null;
   }
 
   int countReceipts() {
@@ -238,6 +254,16 @@ final class ReferenceModel {
     if (intent != null) {
       loop.checkInvariant(!intent.refused, "a refused request was committed", intent.label);
       intent.committed = true;
+      loop.checkInvariant(
+          intent.amountFieldId == 0 || intent.amountFieldId == amountFieldId,
+          "P1: an append wrote a column that has been replaced",
+          intent.label);
+    }
+    if (entry.hasCreate() || entry.hasAlter()) {
+      amountFieldId =
+          Row.getAmountFieldId(
+              TableDefinition.fromProto(
+                  entry.hasCreate() ? entry.getCreate() : entry.getAlter().getDefinition()));
     }
     loop.checkInvariant(
         entry.hasCreate()

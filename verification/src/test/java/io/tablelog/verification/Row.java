@@ -6,4 +6,8 @@ import io.tablelog.core.schema.TableDefinition;
 record Row(long id, String tag, long amount) {
   static final TableDefinition DEFINITION =
       TableDefinition.parseText("id bigint, tag string, amount bigint", "tag");
+
+  static int getAmountFieldId(TableDefinition definition) {
+    return definition.getSchema().getField("amount").id();
+  }
 }

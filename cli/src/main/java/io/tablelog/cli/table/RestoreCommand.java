@@ -29,6 +29,12 @@ public final class RestoreCommand extends TableCommand {
   @Override
   void runWithTable(Table table) {
     Optional<BatchId> batch = batchOptions.findBatchId();
+    // The selected version may have expired since the first run.
+    Optional<Committed> duplicate = batch.flatMap(id -> table.findDuplicate(id, "restore"));
+    if (duplicate.isPresent()) {
+      printCommit(duplicate.get(), duplicate.get(), "restored nothing");
+      return;
+    }
     long version = versionOptions.resolveVersion(table);
     Committed commit =
         batch.isPresent()

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.BatchTracker.StoredLookup;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
@@ -92,6 +93,29 @@ final class CommitAdmission {
   /** Repeats the preparation of a request, which the log has outdated. */
   void readmitCommit(PendingCommit pending) {
     resumeAfter(completedFuture(pending), pending, () -> admitCommit(pending, false));
+  }
+
+  /** Extends a conflict check to the known head, and queues the request. The future never fails. */
+  CompletableFuture<Void> extendHistoryCheck(PendingCommit pending) {
+    return completedFuture(pending)
+        .thenComposeAsync(
+            unused -> checkHistory(pending, requireNonNull(pending.loaded)), scheduler)
+        .thenRunAsync(() -> enqueueCommit.accept(pending), loop)
+        .exceptionally(
+            failure -> {
+              pending.response.completeExceptionally(Futures.unwrapFailure(failure));
+              return null;
+            });
+  }
+
+  /** Finds out whether {@code predicate} matches a removed file, and admits the request again. */
+  void matchRemovals(PendingCommit pending, BoundPredicate predicate) {
+    prepareCommit(
+        pending,
+        () ->
+            history.matchRemovals(
+                requireNonNull(pending.loaded), predicate, pending.request.getReadVersion()),
+        false);
   }
 
   /** Takes over a queued request that no round should decide, and returns whether it did. */

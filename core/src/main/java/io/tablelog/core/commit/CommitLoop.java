@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -23,6 +24,7 @@ import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,9 @@ public final class CommitLoop {
   private record Decided(PendingCommit pending, Answer answer) {}
 
   private static final int PROBES_PER_INBOX_TIMEOUT = 6;
+
+  /** How long a round waits for a request's conflict check, for each postponement of it. */
+  private static final Duration CHECK_WAIT_PER_POSTPONEMENT = Duration.ofMillis(100);
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -164,11 +169,35 @@ public final class CommitLoop {
           List.of(),
           state -> {
             arrived.forEach(pending -> pending.headConfirmed = true);
-            runRound();
+            awaitPriorityChecks();
           });
     } else {
-      runRound();
+      awaitPriorityChecks();
     }
+  }
+
+  /**
+   * Runs a round once the requests with priority have been checked up to the head. Each new object
+   * could otherwise need another check outside the loop, so that they would never be decided.
+   */
+  private void awaitPriorityChecks() {
+    long sequence = follower.getState().getSequence();
+    Predicate<PendingCommit> needsCheck = pending -> pending.needsPriorityCheck(sequence);
+    List<PendingCommit> unchecked = queue.stream().filter(needsCheck).toList();
+    if (unchecked.isEmpty()) {
+      runRound();
+      return;
+    }
+    queue.removeIf(needsCheck);
+    int maxPriority = unchecked.stream().mapToInt(PendingCommit::getPriority).max().orElseThrow();
+    CompletableFuture<Void> checked =
+        CompletableFuture.allOf(
+            unchecked.stream()
+                .map(admission::extendHistoryCheck)
+                .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> timeout =
+        scheduler.completeAfter(CHECK_WAIT_PER_POSTPONEMENT.multipliedBy(maxPriority));
+    continueRound(checked.runAfterEither(timeout, () -> {}), List.of(), unused -> runRound());
   }
 
   private void runRound() {
@@ -185,8 +214,7 @@ public final class CommitLoop {
     try {
       Round round =
           new Round(state, scheduler.getWallTime().toEpochMilli(), batches, reservations, log);
-      fillRound(round, state, decided);
-      if (round.isEmpty()) {
+      if (!fillRound(round, state, decided) || round.isEmpty()) {
         loop.execute(this::startRound);
         return;
       }
@@ -241,8 +269,12 @@ public final class CommitLoop {
     requeueCommits(decided.stream().map(Decided::pending).toList());
   }
 
-  /** Decides queued requests, and adds those whose answers await the object to {@code decided}. */
-  private void fillRound(Round round, TableState state, List<Decided> decided) {
+  /**
+   * Decides queued requests, and adds those whose answers await the object to {@code decided}.
+   * Returns false if a request threw an exception, and the round is discarded.
+   */
+  private boolean fillRound(Round round, TableState state, List<Decided> decided) {
+    sortQueueByPriority();
     delayed.drainTo(queue);
     List<PendingCommit> deferred = Pacing.deferLargeRequests(queue);
     try {
@@ -252,25 +284,53 @@ public final class CommitLoop {
           queue.remove();
           continue;
         }
-        Decision decision = round.decideCommit(pending);
         queue.remove();
+        Decision decision;
+        try {
+          decision = round.decideCommit(pending);
+        } catch (RuntimeException failure) {
+          // The round may hold some of the request's records.
+          discardRound(state.getSequence() + 1, decided);
+          failCommits(List.of(pending), failure);
+          return false;
+        }
         if (decision instanceof Answer answer && round.isEmpty()) {
           admission.answerWithoutWrite(pending, answer, state);
         } else if (decision instanceof Answer answer) {
           decided.add(new Decided(pending, answer));
         } else if (decision instanceof Decision.Delayed delay) {
-          delayed.delayCommit(pending, delay.reservedTime());
+          delayCommit(pending, delay.reservedTime());
         } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
+          pending.recordPostponement();
           deferred.add(pending);
         } else if (decision == Postponed.LEFT_TO_WRITER) {
           admission.dropCommit(pending, state);
         } else {
+          pending.recordPostponement();
           admission.readmitCommit(pending);
         }
       }
+      return true;
     } finally {
       requeueCommits(deferred);
     }
+  }
+
+  private void sortQueueByPriority() {
+    List<PendingCommit> sorted =
+        queue.stream()
+            .sorted(Comparator.comparingInt(PendingCommit::getPriority).reversed())
+            .toList();
+    queue.clear();
+    queue.addAll(sorted);
+  }
+
+  private void delayCommit(PendingCommit pending, Duration reservedTime) {
+    reservations
+        .findUndecidedPredicate(requireNonNull(pending.loaded))
+        .ifPresentOrElse(
+            predicate -> admission.matchRemovals(pending, predicate),
+            () -> delayed.delayCommit(pending, reservedTime));
   }
 
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
@@ -311,6 +371,10 @@ public final class CommitLoop {
     List<PendingCommit> failed = List.copyOf(queue);
     queue.clear();
     roundRunning = false;
+    failCommits(failed, failure);
+  }
+
+  private void failCommits(List<PendingCommit> failed, Throwable failure) {
     // The outcome is unknown, so the failure must not look like a malformed request.
     Throwable reported =
         failure instanceof IllegalArgumentException ? new IllegalStateException(failure) : failure;

@@ -1,20 +1,28 @@
 package io.tablelog.core.commit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.DropTable;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.KeepLease;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Creation;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Expands a request that changes the definition together with the files into ordinary records. They
  * share one log object, so the versions between them are never the head.
  */
-final class CompoundCommits {
+public final class CompoundCommits {
   private CompoundCommits() {}
 
   /**
@@ -34,6 +42,36 @@ final class CompoundCommits {
               record);
       case DEFINITIONCHANGE_NOT_SET -> List.of(record);
     };
+  }
+
+  /**
+   * Fails with VERSION_UNAVAILABLE if {@code target} is the version between the create entry and
+   * the data entry of one request. It has no files, although the table was never empty.
+   */
+  public static CompletableFuture<Void> requireComplete(
+      TableHeader target, TableState head, LogReader log) {
+    long version = target.getVersion();
+    if (version == 0 || version != target.getIncarnation() || version == head.getVersion()) {
+      return completedFuture(null);
+    }
+    return LogSearch.findVersion(log, head.getSequence(), version)
+        .thenCompose(log::readFile)
+        .thenAccept(
+            file -> {
+              List<BatchKey> keys =
+                  file.getEntries().stream()
+                      .filter(
+                          entry ->
+                              entry.getVersion() == version || entry.getVersion() == version + 1)
+                      .map(entry -> entry.getBatch().toBuilder().clearIncarnation().build())
+                      .toList();
+              if (keys.size() == 2 && keys.get(0).equals(keys.get(1))) {
+                throw new ServiceException(
+                    ServiceException.Code.VERSION_UNAVAILABLE,
+                    "version=%d is not available, because the table was created together with its rows; read version %d"
+                        .formatted(version, version + 1));
+              }
+            });
   }
 
   /** Returns the incarnation to which the read version of {@code request} belongs. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.Baseline;
@@ -77,6 +78,13 @@ public final class HistoryChecker {
         request, parts, attempts.findAttempt(request.getRecord().getEntry().getData()));
   }
 
+  CompletableFuture<Void> matchRemovals(
+      LoadedCommit commit, BoundPredicate predicate, long readVersion) {
+    return commit
+        .removalMatches()
+        .resolveMatch(predicate, new StatisticsResolver(follower, versions), readVersion);
+  }
+
   /** Returns whether {@link #checkHistory} has anything to do for {@code commit}. */
   static boolean isNeeded(LoadedCommit commit) {
     return commit.record().hasRetain()
@@ -117,7 +125,12 @@ public final class HistoryChecker {
     return refusal != null || !isNeeded(commit)
         ? completedFuture(Optional.ofNullable(refusal))
         : checkHistory(request, commit, null)
-            .thenApply(result -> Optional.ofNullable(result.refusal()));
+            .thenApply(
+                result ->
+                    Optional.ofNullable(
+                        result.refusal() != null
+                            ? result.refusal()
+                            : commit.readSet().checkStatisticsRetention(state.getHeader())));
   }
 
   private CompletableFuture<Result> checkRetention(Retention retention) {
@@ -246,6 +259,7 @@ public final class HistoryChecker {
     if (undecided.isEmpty()) {
       return completedFuture(files);
     }
+    readSet.recordStatisticsLookup(entry.getVersion());
     return new StatisticsResolver(follower, versions)
         .loadStatistics(undecided, readSet.getStatistics(), entry.getVersion() - 1)
         .thenApply(

@@ -22,6 +22,9 @@ final class PendingCommit {
     ENDED
   }
 
+  /** A request gets priority once the log has outdated its conflict check this often. */
+  private static final int PRIORITY_POSTPONEMENT_COUNT = 2;
+
   final CommitRequest request;
   final RequestContext context;
   final CompletableFuture<CommitResponse> response = new CompletableFuture<>();
@@ -29,6 +32,9 @@ final class PendingCommit {
   @Nullable LoadedCommit loaded;
   List<BatchTracker.StoredLookup> batchLookups = List.of();
   HistoryChecker.@Nullable Result historyCheck;
+
+  /** How many rounds have postponed the request although it had passed a conflict check. */
+  private int postponementCount;
 
   /** Whether the head has been confirmed since the request arrived. */
   boolean headConfirmed;
@@ -68,6 +74,25 @@ final class PendingCommit {
     this.context = RequestContext.NONE;
     this.inboxRequest = stored;
     this.inboxCopy = new InboxCopy(stored.getId(), baseSequence);
+  }
+
+  void recordPostponement() {
+    if (historyCheck != null && historyCheck.refusal() == null) {
+      postponementCount++;
+    }
+  }
+
+  /** Returns 0, or else the rank in which a round decides the request before all others. */
+  int getPriority() {
+    return postponementCount < PRIORITY_POSTPONEMENT_COUNT ? 0 : postponementCount;
+  }
+
+  /** Returns whether a round after {@code headSequence} should wait for the conflict check. */
+  boolean needsPriorityCheck(long headSequence) {
+    return getPriority() > 0
+        && historyCheck != null
+        && historyCheck.refusal() == null
+        && historyCheck.sequence() < headSequence;
   }
 
   /**

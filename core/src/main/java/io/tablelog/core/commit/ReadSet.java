@@ -12,6 +12,7 @@ import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
@@ -19,6 +20,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class ReadSet {
   private final SortedSet<DataFile> removedFiles;
   private final @Nullable Range<DataFile> removedRange;
   private final @Nullable Range<Partition> removedPartitions;
+
+  /** The first entry whose removals were judged by statistics that they omit. */
+  private final AtomicLong firstLookupVersion = new AtomicLong(Long.MAX_VALUE);
 
   ReadSet(CommitRequest request, ChangedFiles files) {
     readVersion = request.getReadVersion();
@@ -105,6 +110,28 @@ final class ReadSet {
     return changesReadRows(change) && mayHaveRead(removed) && statistics.isOmittedFrom(removed);
   }
 
+  void recordStatisticsLookup(long entryVersion) {
+    firstLookupVersion.accumulateAndGet(entryVersion, Math::min);
+  }
+
+  /**
+   * Refuses a transaction that needs the statistics of an expired version. Only some committers
+   * still have those, and none may accept a request that another one has to refuse.
+   */
+  @Nullable Refusal checkStatisticsRetention(TableHeaderOrBuilder header) {
+    long version = firstLookupVersion.get();
+    return version > header.getRetention().getVersion()
+        ? null
+        : Refusals.createRefusal(
+                Refusal.Reason.CONFLICT,
+                "Version %d removed a file whose statistics have expired, so this transaction may have read it at readVersion=%d",
+                version,
+                readVersion)
+            .toBuilder()
+            .setVersion(version)
+            .build();
+  }
+
   /**
    * Returns the refusal that {@code entry}, which landed after the read version, causes.
    *
@@ -145,7 +172,7 @@ final class ReadSet {
 
   /** Returns a predicate that matches all rows that the transaction has read. */
   BoundPredicate getPredicate() {
-    return BoundPredicate.or(predicates);
+    return BoundPredicate.coverPredicates(predicates);
   }
 
   boolean mayHaveRead(DataFile file) {

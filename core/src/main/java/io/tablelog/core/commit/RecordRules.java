@@ -45,6 +45,9 @@ final class RecordRules {
     if (refusal == null) {
       refusal = ErasureRules.checkReadVersion(request, commit, state.getHeader());
     }
+    if (refusal == null) {
+      refusal = commit.readSet().checkStatisticsRetention(state.getHeader());
+    }
     return refusal != null ? refusal : checkDefinition(request, state.getHeader());
   }
 
@@ -169,6 +172,13 @@ final class RecordRules {
 
   private static @Nullable Refusal checkCreation(
       Creation creation, LoadedCommit commit, StateTransition state) {
+    for (ConsumedUpload upload : commit.record().getEntry().getData().getUploadsList()) {
+      requireCondition(
+          creation.getReplacedIncarnation() == 0
+              || upload.getLeaseId() == commit.getTransactionLeaseId(),
+          "A replacement closes leaseId=%d of the replaced table, so it cannot add that lease's files; use the replacement's own allocator",
+          upload.getLeaseId());
+    }
     Refusal refusal =
         creation.getReplacedIncarnation() == 0
             ? checkCreate(creation.getDroppedIncarnation(), state.getHeader())

@@ -15,6 +15,7 @@ import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
+import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
@@ -117,8 +118,20 @@ final class RequestValidator {
       requireCondition(
           entry.getBatch().getIncarnation() == 0 && change.getRemoved().getFileCount() == 0,
           "A creation must have a batch key with incarnation=0, and cannot remove files");
-      var unused = TableDefinition.fromProto(request.getCreation().getDefinition());
     }
+    validateDefinition(
+        request.hasCreation()
+            ? request.getCreation().getDefinition()
+            : request.getAlteration().getDefinition());
+  }
+
+  /** Decoding renames the repeated names of stored definitions, which a new one must not have. */
+  private static void validateDefinition(TableDefinitionProto definition) {
+    TableDefinition decoded = TableDefinition.fromProto(definition);
+    requireCondition(
+        decoded.toProto().getFieldsList().equals(definition.getFieldsList()),
+        "The definition %s has a repeated field name or an unknown field attribute",
+        decoded);
   }
 
   private static void validateEntry(Entry entry) {
@@ -133,11 +146,10 @@ final class RequestValidator {
     validateLength("principal", entry.getPrincipal());
     switch (entry.getChangeCase()) {
       case DATA -> validateDataChange(entry.getData());
-      case CREATE -> {
-        var unused = TableDefinition.fromProto(entry.getCreate());
-      }
+      case CREATE -> validateDefinition(entry.getCreate());
+      case ALTER -> validateDefinition(entry.getAlter().getDefinition());
       case CHANGE_NOT_SET -> requireCondition(false, "The entry has no change of a known kind");
-      case ALTER, DROP -> {}
+      case DROP -> {}
     }
   }
 

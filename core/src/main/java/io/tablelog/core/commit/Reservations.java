@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,11 @@ final class Reservations {
   private record Timer(Key key, BoundPredicate predicate, long endNanos) {
     boolean coversCommit(LoadedCommit commit) {
       return (key.kind() != Kind.REWRITES || !commit.getFiles().removedLists().isEmpty())
-          && Iterables.any(commit.getFiles().getAll(), predicate::mayMatch);
+          && (coversAddition(commit) || commit.removalMatches().mayMatch(predicate));
+    }
+
+    boolean coversAddition(LoadedCommit commit) {
+      return Iterables.any(commit.getFiles().getAdded(), predicate::mayMatch);
     }
   }
 
@@ -86,6 +91,19 @@ final class Reservations {
 
   /** Returns how long another holder's reservation still covers {@code commit}, or zero. */
   Duration findDelay(LoadedCommit commit) {
+    Timer timer = findCoveringTimer(commit);
+    return timer == null ? Duration.ZERO : findRemainingTime(timer.key()::equals);
+  }
+
+  /** Returns the predicate that delays {@code commit} only because its removals omit statistics. */
+  Optional<BoundPredicate> findUndecidedPredicate(LoadedCommit commit) {
+    return Optional.ofNullable(findCoveringTimer(commit))
+        .filter(timer -> !timer.coversAddition(commit))
+        .map(Timer::predicate)
+        .filter(commit.removalMatches()::isUndecided);
+  }
+
+  private @Nullable Timer findCoveringTimer(LoadedCommit commit) {
     for (Timer timer : timers) {
       long remainingNanos = timer.endNanos() - scheduler.getNanoTime();
       if (remainingNanos > 0 && timer.key().leaseId() == commit.getTransactionLeaseId()) {
@@ -93,10 +111,10 @@ final class Reservations {
         break;
       }
       if (remainingNanos > 0 && timer.coversCommit(commit)) {
-        return Duration.ofNanos(remainingNanos);
+        return timer;
       }
     }
-    return Duration.ZERO;
+    return null;
   }
 
   /** Returns how long a lease still delays all conflicting commits, or zero. */

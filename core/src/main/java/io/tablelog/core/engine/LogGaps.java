@@ -1,6 +1,5 @@
 package io.tablelog.core.engine;
 
-import com.google.common.primitives.Longs;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
@@ -14,10 +13,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Finds the log objects that a later one proves lost. It lists, which no commit or read may do. */
+/** Finds the log objects that a later one proves lost. It lists the whole log. */
 final class LogGaps {
-  private static final String PREFIX = "log/";
-
   private LogGaps() {}
 
   /** Returns the first {@code maxCount} such sequences, in ascending order. */
@@ -26,15 +23,16 @@ final class LogGaps {
     AtomicLong lastSequence = new AtomicLong();
     Consumer<ObjectInfo> visitObject =
         object -> {
-          Long sequence = Longs.tryParse(object.key().substring(PREFIX.length()));
-          if (sequence != null && object.key().equals(LogFile.getKey(sequence))) {
+          Long sequence = LogFile.parseKey(object.key()).orElse(null);
+          if (sequence != null) {
             LongStream.range(lastSequence.getAndSet(sequence) + 1, sequence)
                 .limit((long) maxCount - unlisted.size())
                 .forEach(unlisted::add);
           }
         };
     // A listing may omit an object that was created while it ran.
-    return Listings.visitRange(store, PREFIX, "", null, page -> page.forEach(visitObject))
+    return Listings.visitRange(
+            store, LogFile.KEY_PREFIX, "", null, page -> page.forEach(visitObject))
         .thenCompose(
             unused ->
                 Futures.mapConcurrently(

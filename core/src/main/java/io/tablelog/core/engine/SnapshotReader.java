@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.commit.CompoundCommits;
 import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.FileList;
@@ -11,6 +12,7 @@ import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.StatisticsResolver;
 import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.log.TimeSearch;
@@ -120,7 +122,28 @@ final class SnapshotReader {
               }
               return log.readFile(sequence);
             })
-        .thenApply(file -> file.body().getVersion());
+        .thenCompose(file -> requireUnambiguous(file, timestampMs));
+  }
+
+  private CompletableFuture<Long> requireUnambiguous(LogFile found, long timestampMs) {
+    long version = found.body().getVersion();
+    return TimeSearch.findLaterPredecessor(
+            log, follower.getStore(), found.getSequence(), timestampMs)
+        .thenApply(
+            later -> {
+              if (later.isPresent()) {
+                throw new ServiceException(
+                    ServiceException.Code.VERSION_UNAVAILABLE,
+                    "The time %s is ambiguous, because a writer's clock was wrong: the log has version %d at %s, and then version %d at %s. Select a version by its number"
+                        .formatted(
+                            Instant.ofEpochMilli(timestampMs),
+                            later.get().body().getVersion(),
+                            Instant.ofEpochMilli(later.get().body().getTimestampMs()),
+                            version,
+                            Instant.ofEpochMilli(found.body().getTimestampMs())));
+              }
+              return version;
+            });
   }
 
   private CompletableFuture<ReadResponse> readHead(ReadRequest request, Optional<PageQuery> query) {
@@ -141,7 +164,11 @@ final class SnapshotReader {
   private CompletableFuture<ReadResponse> readVersion(
       ReadRequest request, Optional<PageQuery> query, long version) {
     return versions
-        .runAt(version, target -> readPage(request, query, target))
+        .runAt(
+            version,
+            target ->
+                CompoundCommits.requireComplete(target.header(), follower.getState(), log)
+                    .thenCompose(unused -> readPage(request, query, target)))
         .thenCompose(
             page -> follower.runWithRecovery(state -> addHeadFields(request, state, page)));
   }
@@ -194,6 +221,7 @@ final class SnapshotReader {
         .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
         .setEnforcesDefinitionVersion(true)
         .setLogSequence(state.getSequence())
+        .setLogChecksum(state.position().checksum())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
     if (request.getIncludesLeases()) {
       response

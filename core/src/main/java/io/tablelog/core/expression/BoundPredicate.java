@@ -91,6 +91,18 @@ public sealed interface BoundPredicate extends ConstantPredicates, Serializable 
     return children.size() == 1 ? children.get(0) : new Or(children);
   }
 
+  /** Like {@link #or}, but matches all rows if the disjunction would exceed {@link #MAX_DEPTH}. */
+  static BoundPredicate coverPredicates(Collection<? extends BoundPredicate> predicates) {
+    BoundPredicate disjunction = or(predicates);
+    return computeDepth(disjunction) <= MAX_DEPTH ? disjunction : ALWAYS_TRUE;
+  }
+
+  private static int computeDepth(BoundPredicate predicate) {
+    return predicate instanceof Junction junction
+        ? 1 + junction.children().stream().mapToInt(BoundPredicate::computeDepth).max().orElse(0)
+        : 1;
+  }
+
   /** A condition on one field. */
   sealed interface Leaf extends BoundPredicate {
     int fieldId();

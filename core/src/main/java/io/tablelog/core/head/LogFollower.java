@@ -69,6 +69,10 @@ public final class LogFollower {
     return current;
   }
 
+  public ObjectStore getStore() {
+    return store;
+  }
+
   public RecentVersions getRecentVersions() {
     return recentVersions;
   }
@@ -192,16 +196,35 @@ public final class LogFollower {
 
   /** Continues the search from the hinted object, if it exists beyond {@code foundSequence}. */
   private CompletableFuture<Long> followHint(long foundSequence, long hintedSequence) {
+    if (hintedSequence == 0) {
+      return followListing(foundSequence);
+    }
     if (hintedSequence <= foundSequence) {
       return completedFuture(foundSequence);
     }
     return LogSearch.findHeadBeyondGaps(log, hintedSequence - 1, INITIAL_WINDOW_SIZE)
-        .thenApply(sequence -> sequence < hintedSequence ? foundSequence : sequence);
+        .thenCompose(
+            sequence ->
+                sequence < hintedSequence
+                    ? followListing(foundSequence)
+                    : completedFuture(sequence));
+  }
+
+  /** Without a usable hint, only a listing shows the objects beyond a long gap. */
+  private CompletableFuture<Long> followListing(long foundSequence) {
+    return LogHint.listLaterSequence(store, foundSequence)
+        .thenCompose(
+            listed ->
+                listed == 0
+                    ? completedFuture(foundSequence)
+                    : LogSearch.findHeadBeyondGaps(log, listed, INITIAL_WINDOW_SIZE));
   }
 
   private CompletableFuture<Void> openLog(long hintedSequence) {
     if (hintedSequence == 0) {
-      return LogSearch.findHeadBeyondGaps(log, 0, INITIAL_WINDOW_SIZE).thenCompose(this::advanceTo);
+      return LogSearch.findHeadBeyondGaps(log, 0, INITIAL_WINDOW_SIZE)
+          .thenCompose(this::followListing)
+          .thenCompose(this::advanceTo);
     }
     // The hinted object is requested first, because the next round of requests depends on it.
     CompletableFuture<Optional<LogFile>> hinted = log.findFile(hintedSequence);

@@ -2,6 +2,7 @@ package io.tablelog.core.log;
 
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.format.Entry;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A decoded log object. The stored form is the magic number, the format version, the checksum of
@@ -21,13 +23,21 @@ import java.util.List;
  */
 public record LogFile(LogObject body, long checksum, int byteCount) {
 
+  public static final String KEY_PREFIX = "log/";
+
   private static final int MAGIC = 0x544c4f47; // "TLOG"
   private static final int CHECKSUM_OFFSET = 2 * Integer.BYTES;
   private static final int BODY_OFFSET = CHECKSUM_OFFSET + Long.BYTES;
 
   /** Returns the key of the log object with this {@code sequence}. */
   public static String getKey(long sequence) {
-    return "log/" + Strings.padStart(Long.toString(sequence), 20, '0');
+    return KEY_PREFIX + Strings.padStart(Long.toString(sequence), 20, '0');
+  }
+
+  /** Returns the sequence of {@code key}, or empty if that is not the key of a log object. */
+  public static Optional<Long> parseKey(String key) {
+    return Optional.ofNullable(Longs.tryParse(key.substring(key.indexOf('/') + 1)))
+        .filter(sequence -> key.equals(getKey(sequence)));
   }
 
   /** Returns the stored form of {@code body}. */

@@ -3,7 +3,10 @@ package io.tablelog.core.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StoredObject;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -33,6 +36,45 @@ public final class TimeSearch {
         ? completedFuture(0L)
         : Futures.repeatStep(search::skipRunIfLater)
             .thenCompose(unused -> search.searchRun(search.runStart, search.runEnd));
+  }
+
+  /**
+   * Returns an object before {@code sequence} that is later than {@code timestampMs} by both its
+   * timestamp and the store's clock. If there is one, a slow clock may have stamped {@code
+   * sequence}.
+   */
+  public static CompletableFuture<Optional<LogFile>> findLaterPredecessor(
+      LogReader log, ObjectStore store, long sequence, long timestampMs) {
+    return log.readFile(sequence)
+        .thenCompose(
+            file -> {
+              long runEnd = file.body().getTimeReversalSequence() - 1;
+              return runEnd <= 0
+                  ? completedFuture(Optional.empty())
+                  : checkRunEnd(log, store, runEnd, timestampMs);
+            });
+  }
+
+  private static CompletableFuture<Optional<LogFile>> checkRunEnd(
+      LogReader log, ObjectStore store, long sequence, long timestampMs) {
+    return store
+        .getObject(LogFile.getKey(sequence))
+        .thenCompose(
+            found -> {
+              StoredObject stored =
+                  found.orElseThrow(() -> CorruptLogException.createForMissingObject(sequence));
+              LogFile file = LogFile.decodeBytes(sequence, stored.bytes());
+              long storedMs =
+                  file.body().hasRedaction()
+                      ? file.body().getRedaction().getOriginalModifiedMs()
+                      : stored.lastModified().toEpochMilli();
+              if (storedMs <= timestampMs) {
+                return completedFuture(Optional.empty());
+              }
+              return file.body().getTimestampMs() > timestampMs
+                  ? completedFuture(Optional.of(file))
+                  : findLaterPredecessor(log, store, sequence, timestampMs);
+            });
   }
 
   /** Finds the start of the run. If all of it is too late, moves to the previous run. */

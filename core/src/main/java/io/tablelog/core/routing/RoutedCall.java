@@ -50,6 +50,7 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
   private final Route route;
   private final RequestWindow window;
   private final TableRequest<R> request;
+  private final CallHistory history;
   private final Executor callbackExecutor;
   private final long arrivalNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -67,6 +68,7 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
     this.route = route;
     this.window = route.getWindow(request.getRequestClass());
     this.request = request;
+    this.history = new CallHistory(request);
     this.callbackExecutor = callbackExecutor;
     this.arrivalNanos = scheduler.getNanoTime();
   }
@@ -88,7 +90,7 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
   public void startRequest() {
     RoutingPass<R> next;
     synchronized (this) {
-      next = finished ? null : new RoutingPass<>(settings, route, request, deadlineNanos);
+      next = finished ? null : new RoutingPass<>(settings, route, request, history, deadlineNanos);
       pass = next;
     }
     if (next == null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * answer wins and cancels the other attempts. Thread-safe: effects run outside the lock.
  */
 final class RoutingPass<R> {
-  /** In an outage of storage every server fails alike, so no third one is tried. */
+  /** In an outage of storage every server fails alike, so a third one waits for the next pass. */
   private static final int MAX_LIVE_SERVER_COUNT = 2;
 
   private static final int MAX_REDIRECT_COUNT = 2;
@@ -50,6 +51,11 @@ final class RoutingPass<R> {
   private final Route route;
   private final RequestWindow window;
   private final TableRequest<R> request;
+  private final CallHistory history;
+
+  /** The servers that could not reach storage in earlier passes. They get a copy last. */
+  private final List<ServerMonitor> avoidedServers;
+
   private final long deadlineNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final Consumer<ServerMonitor> watcher = this::handleHealthChange;
@@ -64,12 +70,19 @@ final class RoutingPass<R> {
   private boolean awaitsSilentCommitter;
   private boolean finished;
 
-  RoutingPass(CallSettings settings, Route route, TableRequest<R> request, long deadlineNanos) {
+  RoutingPass(
+      CallSettings settings,
+      Route route,
+      TableRequest<R> request,
+      CallHistory history,
+      long deadlineNanos) {
     this.settings = settings;
     this.scheduler = settings.scheduler();
     this.route = route;
     this.window = route.getWindow(request.getRequestClass());
     this.request = request;
+    this.history = history;
+    this.avoidedServers = history.listServersWithoutStorage();
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -122,6 +135,10 @@ final class RoutingPass<R> {
     // A second committer would compete for the same log keys, and lower the throughput.
     boolean staysOnCommitter = route.carriesCommits() && countFailures(Code.OVERLOADED) > 0;
     if (staysOnCommitter || !tryStartCopy()) {
+      history.recordStorageFailures(
+          Maps.filterValues(failures, failure -> failure.getCode() == Code.STORAGE_UNAVAILABLE)
+              .keySet(),
+          route.getServers().stream().filter(ServerMonitor::isReachable).toList());
       failPass(
           refusal.orElseGet(
               () ->
@@ -147,14 +164,23 @@ final class RoutingPass<R> {
   }
 
   private @Nullable ServerMonitor chooseUntriedServer() {
-    return route.chooseServer(
-        server -> attempts.containsKey(server) || failures.containsKey(server));
+    return route.chooseServer(this::isTried);
+  }
+
+  private boolean isTried(ServerMonitor server) {
+    return attempts.containsKey(server) || failures.containsKey(server);
+  }
+
+  private @Nullable ServerMonitor chooseCopyServer() {
+    ServerMonitor preferred =
+        route.chooseServer(server -> isTried(server) || avoidedServers.contains(server));
+    return preferred != null ? preferred : chooseUntriedServer();
   }
 
   /** An internal error needs no budget, because it ends the call unless this one copy succeeds. */
   @CanIgnoreReturnValue
   private boolean tryStartCopy() {
-    ServerMonitor next = chooseUntriedServer();
+    ServerMonitor next = chooseCopyServer();
     long internalCount = countFailures(Code.INTERNAL);
     if (next == null
         || countLiveAttempts() + countFailures(Code.STORAGE_UNAVAILABLE) + internalCount
@@ -222,6 +248,7 @@ final class RoutingPass<R> {
     }
     Attempt attempt = new Attempt(scheduler, deadlineNanos, true);
     attempts.put(server, attempt);
+    history.recordCopy();
     TableRequest<R> copy = request.editCommit(commit -> addRedirectOptions(commit, server));
     effects.add(
         () ->
@@ -230,7 +257,10 @@ final class RoutingPass<R> {
                 response ->
                     handleOutcome(server, attempt, () -> acceptResponse(server, attempt, response)),
                 failure ->
-                    handleOutcome(server, attempt, () -> acceptFailure(server, attempt, failure))));
+                    handleOutcome(
+                        server,
+                        attempt,
+                        () -> acceptFailure(server, attempt, history.resolveFailure(failure)))));
     watchServer(server, true);
   }
 
@@ -266,7 +296,9 @@ final class RoutingPass<R> {
       ServiceException failure = failures.get(other);
       if (!other.isReachable() || (failure != null && failure.getCode() != Code.OVERLOADED)) {
         options.addUnreachableServers(other.getAddress());
-      } else if (attempts.containsKey(other) || other.getHealth() == Health.DEGRADED) {
+      } else if (attempts.containsKey(other)
+          || avoidedServers.contains(other)
+          || other.getHealth() == Health.DEGRADED) {
         options.addSlowServers(other.getAddress());
       }
     }
@@ -285,6 +317,7 @@ final class RoutingPass<R> {
 
   private void acceptResponse(ServerMonitor server, Attempt attempt, R response) {
     server.recordAnswer();
+    history.recordResponse();
     if (response instanceof CommitResponse commit && commit.hasRedirectAddress()) {
       followRedirect(server, commit.getRedirectAddress());
       return;
@@ -295,6 +328,11 @@ final class RoutingPass<R> {
     // A server that is cut off from storage still answers a repeated batch from memory.
     if (!(response instanceof CommitResponse commit && commit.getAccepted().getDuplicate())) {
       degradeOvertakenServers(attempt.getSentNanos());
+      avoidedServers.stream()
+          .filter(
+              other ->
+                  !other.equals(server) && !route.hasAnsweredSince(other, attempt.getSentNanos()))
+          .forEach(ServerMonitor::markDegraded);
       route.recordAnswer(server, attempt.getSentNanos(), scheduler.getNanoTime());
     }
     completePass(attempt, response);
@@ -408,11 +446,16 @@ final class RoutingPass<R> {
   }
 
   private void sendDirectly(TableService direct, Attempt attempt) {
-    if (!attempt.isCancelled()) {
+    // Counted first, so that a copy which is sent while it is being cancelled is never missed.
+    history.recordCopy();
+    if (attempt.isCancelled()) {
+      history.cancelCopy();
+    } else {
       Futures.observeOutcome(
           Futures.callOperation(() -> direct.sendRequest(request, attempt)),
           response -> handleEvent(() -> completePass(attempt, response)),
-          failure -> handleEvent(() -> acceptDirectFailure(attempt, failure)));
+          failure ->
+              handleEvent(() -> acceptDirectFailure(attempt, history.resolveFailure(failure))));
     }
   }
 

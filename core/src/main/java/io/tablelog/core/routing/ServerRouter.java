@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tablelog.core.routing.RoutedCall.CallSettings;
 import io.tablelog.core.routing.ServerMonitor.Health;
@@ -113,6 +114,27 @@ public final class ServerRouter {
             .startCall(context);
       }
     };
+  }
+
+  /** Returns, by address, a service for reads that uses no other server and no fallback. */
+  public Map<String, TableService> createMemberServices(
+      Duration timeout, Supplier<String> describeDelay) {
+    CallSettings settings =
+        new CallSettings(scheduler, timeout, fallbackDelay, null, describeDelay);
+    return Maps.transformValues(
+        members,
+        member ->
+            new TableService() {
+              @Override
+              public <R> CompletableFuture<R> sendRequest(
+                  TableRequest<R> request, RequestContext context) {
+                Route route =
+                    Route.createForReads(List.of(member), 0, new RequestWindow(scheduler, null));
+                return new RoutedCall<>(
+                        settings, route, request, scheduler.getReadCallbackExecutor())
+                    .startCall(context);
+              }
+            });
   }
 
   private Route createRoute(RouteKey key) {

@@ -19,6 +19,7 @@ public record Field(int id, String name, Type type, boolean nullable) implements
         !name.isEmpty() && name.chars().noneMatch(Character::isISOControl),
         "Field name '%s' is empty or contains a control character",
         name);
+    Utf8Text.checkEncodable("A field name", name);
   }
 
   public Field withName(String newName) {

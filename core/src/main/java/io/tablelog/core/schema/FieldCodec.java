@@ -18,8 +18,27 @@ final class FieldCodec {
     return protos.stream()
         .map(
             proto ->
-                new Field(proto.getId(), proto.getName(), decodeType(proto), proto.getNullable()))
+                new Field(
+                    proto.getId(),
+                    decodeName(proto, protos),
+                    decodeType(proto),
+                    proto.getNullable()))
         .toList();
+  }
+
+  /**
+   * Stored definitions may have "?" in place of unpaired surrogates, and so repeat a name. Each
+   * repetition gets its field id as a suffix.
+   */
+  private static String decodeName(FieldProto proto, List<FieldProto> siblings) {
+    String name = proto.getName();
+    boolean isRepeated =
+        name.contains("?")
+            && siblings.stream()
+                .anyMatch(
+                    other ->
+                        other.getId() < proto.getId() && other.getName().equalsIgnoreCase(name));
+    return isRepeated ? name + "_" + proto.getId() : name;
   }
 
   private static FieldProto encodeField(Field field) {

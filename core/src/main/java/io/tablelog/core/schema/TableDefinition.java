@@ -39,6 +39,7 @@ public final class TableDefinition implements Serializable {
     this.lastFieldId = lastFieldId;
     this.properties = Collections.unmodifiableSortedMap(new TreeMap<>(properties));
     this.retiredNames = List.copyOf(retiredNames);
+    properties.forEach((key, value) -> Utf8Text.checkEncodable("A property", key + "=" + value));
     checkArgument(
         lastFieldId >= schema.getFieldsById().lastKey(),
         "lastFieldId=%s is less than a field id",

@@ -63,6 +63,25 @@ class TimeTravelTest {
         .hasMessageContaining("no version at or before");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void refusesATimeThatSlowClocksHaveMadeAmbiguous(int slowCommitCount) {
+    Instant createdTime =
+        Instant.ofEpochMilli(table.engine.confirmHead().join().position().timestampMs());
+    for (int batch = 1; batch <= slowCommitCount; batch++) {
+      wallTime = createdTime.minusSeconds(120L * batch);
+      startWriter().submitCommit(table.createAppend("writer", batch, List.of()).build()).join();
+    }
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder().setTimestampMs(createdTime.minusSeconds(1).toEpochMilli());
+
+    assertThatThrownBy(table.engine.readSnapshot(request.build())::join)
+        .hasMessageContaining("is ambiguous");
+    request.setTimestampMs(createdTime.plusSeconds(3600).toEpochMilli());
+    assertThat(table.engine.readSnapshot(request.build()).join().getVersion())
+        .isEqualTo(1 + slowCommitCount);
+  }
+
   private TableEngine startWriter() {
     Scheduler scheduler =
         Reflection.newProxy(

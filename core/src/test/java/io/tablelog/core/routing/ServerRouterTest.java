@@ -9,6 +9,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.ManualScheduler;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
@@ -217,7 +218,9 @@ class ServerRouterTest {
         .hasMessageContaining("request timeout")
         .hasMessageContaining("STORAGE_UNAVAILABLE");
     assertThat(servers.get(0).commits.size()).isBetween(10, 36);
-    assertThat(servers.get(2).commits).isEmpty();
+    assertThat(servers.get(1).commits.size() + servers.get(2).commits.size())
+        .as("the copies, of which each pass sends one")
+        .isLessThanOrEqualTo(servers.get(0).commits.size());
     assertThat(direct.commits).isEmpty();
   }
 
@@ -536,6 +539,57 @@ class ServerRouterTest {
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(scheduler.countTasks()).isZero();
     assertThat(servers).extracting(server -> server.pingCount).containsExactly(1, 1, 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PERMISSION_DENIED", "INVALID_REQUEST"})
+  void reportsARejectionAsInconclusiveAfterAnUnansweredCopy(Code rejection) {
+    servers.forEach(server -> server.failureCode = rejection);
+    servers.get(0).paused = true;
+
+    assertThat(awaitFailureCode(service.submitCommit(createEntryCommit())))
+        .isEqualTo(Code.INTERNAL);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PERMISSION_DENIED", "INVALID_REQUEST"})
+  void remembersTheCopiesOfEarlierPassesButNotOfOtherCalls(Code rejection) {
+    servers.forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
+    CompletableFuture<CommitResponse> commit = service.submitCommit(createEntryCommit());
+    scheduler.runFor(Duration.ofSeconds(1));
+    servers.forEach(server -> server.failureCode = rejection);
+
+    assertThat(awaitFailureCode(commit)).isEqualTo(Code.INTERNAL);
+    assertThat(awaitFailureCode(service.submitCommit(createEntryCommit()))).isEqualTo(rejection);
+  }
+
+  @Test
+  void waitsForTheCommitterWhenAStandbyDeniesACopy() {
+    servers.get(0).latency = Duration.ofSeconds(2);
+    servers.get(1).failureCode = Code.PERMISSION_DENIED;
+
+    assertThat(awaitResult(service.submitCommit(createEntryCommit()), 2100).hasAccepted()).isTrue();
+  }
+
+  @Test
+  void reachesTheOnlyServerThatHasStorage() {
+    servers.subList(0, 2).forEach(server -> server.failureCode = Code.STORAGE_UNAVAILABLE);
+    assertThat(commitWithin(200)).isEqualTo(2);
+
+    servers.get(0).failureCode = null;
+    servers.get(2).failureCode = Code.STORAGE_UNAVAILABLE;
+    assertThat(readWithin(service, 200)).isEqualTo(0);
+  }
+
+  private static CommitRequest createEntryCommit() {
+    CommitRequest.Builder request = COMMIT.toBuilder();
+    request.getRecordBuilder().getEntryBuilder().setOperation("append");
+    return request.build();
+  }
+
+  private Code awaitFailureCode(CompletableFuture<?> call) {
+    return awaitResult(
+        call.handle((response, failure) -> ((ServiceException) failure).getCode()), 5000);
   }
 
   private ServerRouter createRouter(Duration fallbackDelay) {

@@ -1,0 +1,102 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.DEFINITION;
+import static io.tablelog.client.TestFiles.addFiles;
+import static io.tablelog.client.TestFiles.appendBatch;
+import static io.tablelog.client.TestFiles.appendFiles;
+import static io.tablelog.client.TestFiles.createFiles;
+import static io.tablelog.client.TestFiles.hasTag;
+import static io.tablelog.client.TestFiles.storeFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A commit is reported as rejected only if it cannot land, and as unknown only if it can. */
+class CommitOutcomeTest extends InterceptedFixture {
+  private static final BatchId BATCH = BatchId.of("writer", 1);
+
+  @Test
+  void keepsARequestFrozenIfALaterCallIsRejected() {
+    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
+      commitHandler = request -> createFailure(ServiceException.Code.INTERNAL);
+      assertThatThrownBy(() -> append.commitBatch(BATCH))
+          .isInstanceOf(CommitOutcomeUnknownException.class);
+      commitHandler = request -> createFailure(ServiceException.Code.INVALID_REQUEST);
+      assertThatThrownBy(() -> append.commitBatch(BATCH))
+          .isInstanceOf(IllegalArgumentException.class);
+
+      assertThatThrownBy(() -> addFiles(append, "a", 1)).isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfTheReadAfterItsOwnDuplicateIsDenied() {
+    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
+      commitHandler =
+          request -> pool.submitCommit(request).thenCompose(lost -> pool.submitCommit(request));
+      readHandler = request -> createFailure(ServiceException.Code.PERMISSION_DENIED);
+
+      assertThatThrownBy(() -> append.commitBatch(BATCH))
+          .isInstanceOf(CommitOutcomeUnknownException.class);
+    }
+  }
+
+  @Test
+  void rejectsAReplacementWithAFileOfAnotherLease() {
+    try (DurableLease lease = table.openLease(Duration.ofHours(1));
+        TableCreation replacement = catalog.beginReplace("tags", DEFINITION)) {
+      List<DataFile> files = createFiles(lease.createFileAllocator(), "a", 1);
+      storeFiles(table, files);
+      replacement.addFiles(files);
+
+      assertThatThrownBy(replacement::commitWithoutBatchId)
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("own allocator");
+      assertThat(table.commitFiles(files, BATCH).version()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void holdsAndAdvancesReadsWhoseDisjunctionIsTooDeep() {
+    Predicate deep = Predicates.startsWith("tag", "a");
+    for (int depth = 2; depth < BoundPredicate.MAX_DEPTH; depth++) {
+      Predicate leaf = Predicates.equal("id", depth);
+      deep = depth % 2 == 0 ? Predicates.or(deep, leaf) : Predicates.and(deep, leaf);
+    }
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.recordRead(deep);
+      transaction.recordRead(hasTag("b"));
+      transaction.requestHold(Duration.ofSeconds(1));
+      List<DataFile> files = appendFiles(table, "b", 1);
+
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class);
+      transaction.releaseHold();
+      assertThat(transaction.advanceReadVersion()).flatMap(Change::addedFiles).isEqualTo(files);
+      assertThat(transaction.commitWithoutBatchId().version()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void reportsAnUndoneBatchThroughAServerThatListsNoRestores() {
+    appendBatch(table, BATCH);
+    table.restoreVersion(1);
+    readHandler = request -> pool.readSnapshot(request.toBuilder().clearIncludesRestores().build());
+
+    assertThat(intercepted.loadTable("tags").join().findDuplicate(BATCH, "append").join())
+        .contains(new Committed(2, true, true));
+  }
+
+  private static <T> CompletableFuture<T> createFailure(ServiceException.Code code) {
+    return CompletableFuture.failedFuture(new ServiceException(code, "injected"));
+  }
+}
