@@ -21,7 +21,6 @@ import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.WriteBuilder;
-import org.apache.spark.sql.internal.SQLConf;
 
 /**
  * The target of CREATE TABLE AS SELECT or REPLACE TABLE. The write of the statement's query is its
@@ -67,15 +66,18 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
   public WriteBuilder newWriteBuilder(LogicalWriteInfo write) {
     hasQuery = true;
     Map<String, String> options = write.options().asCaseSensitiveMap();
+    CreationWrite creation = new CreationWrite(target, options);
+    // The batch of a creation may belong to an earlier table of this name.
+    if (target.replaced().isPresent() && creation.planRerun().isPresent()) {
+      return new CreationBuilder(creation);
+    }
     return findOverwrittenTable(options)
         .map(table -> table.newWriteBuilder(write))
-        .orElseGet(() -> new CreationBuilder(new CreationWrite(target, options)));
+        .orElseGet(() -> new CreationBuilder(creation));
   }
 
   private Optional<TablelogTable> findOverwrittenTable(Map<String, String> rawOptions) {
-    // The batch of a creation may belong to an earlier table of this name.
-    if (target.replaced().isEmpty()
-        || new CreationWrite(target, rawOptions).planRerun().isPresent()) {
+    if (target.replaced().isEmpty()) {
       return Optional.empty();
     }
     TablelogTable existing = new TablelogTable(name, target.replaced().get());
@@ -125,15 +127,8 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
    * partition.
    */
   private void checkOverwriteMode(TableDefinition existing, WriteOptions options) {
-    boolean dependsOnSession =
-        !existing.getPartitionFields().isEmpty()
-            && !options.overwritesPart()
-            && !options.hasOverwriteMode("static");
     checkArgument(
-        !dependsOnSession
-            || !SQLConf.get()
-                .getConfString(SQLConf.PARTITION_OVERWRITE_MODE().key())
-                .equalsIgnoreCase("dynamic"),
+        !options.isDynamicByDefault(existing),
         "With spark.sql.sources.partitionOverwriteMode=dynamic, saveAsTable could mean all of table %s or only the written partitions; set the write option partitionOverwriteMode to static or dynamic",
         name);
   }
@@ -142,10 +137,12 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
   public void commitStagedChanges() {
     if (!hasQuery) {
       TableDefinitions.checkDeclaredTypes(info);
-      findOverwrittenTable(Map.of())
-          .ifPresentOrElse(
-              TablelogTable::truncateTable,
-              () -> new CreationWrite(target, Map.of()).commitWithoutRows());
+      CreationWrite creation = new CreationWrite(target, Map.of());
+      Runnable replaceTable =
+          () ->
+              findOverwrittenTable(Map.of())
+                  .ifPresentOrElse(TablelogTable::truncateTable, creation::commitWithoutRows);
+      creation.planRerunWithoutRows().orElse(replaceTable).run();
     }
   }
 

@@ -86,6 +86,10 @@ public final class TablelogCatalog
 
   @Override
   public Table loadTable(Identifier identifier) throws NoSuchTableException {
+    // DataFrameWriter.save loads its target without privileges.
+    if (WriterApi.WRITE.isCaller("saveCommand"::equals)) {
+      return new TablelogTable(qualifyName(identifier), loadHead(identifier));
+    }
     return new TablelogTable(
         qualifyName(identifier),
         findVersion(identifier, getWarehouse()::loadRecentHead)

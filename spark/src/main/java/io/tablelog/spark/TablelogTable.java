@@ -160,9 +160,11 @@ class TablelogTable
 
   @Override
   public boolean truncateTable() {
+    // Spark loads the target of TRUNCATE as for a read, to which max-staleness applies.
+    TableVersion target = pinned ? version : version.withSnapshot(version.table().getSnapshot());
     var command =
-        new DeleteFromTable(Expressions.createRelation(version.getSchema()), Literal.TrueLiteral());
-    StatementRunner.runCommand(version, command, RedoPolicy.DEFAULT, Map.of());
+        new DeleteFromTable(Expressions.createRelation(target.getSchema()), Literal.TrueLiteral());
+    StatementRunner.runCommand(target, command, RedoPolicy.DEFAULT, Map.of());
     return true;
   }
 

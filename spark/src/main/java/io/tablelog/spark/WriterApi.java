@@ -1,5 +1,6 @@
 package io.tablelog.spark;
 
+import java.util.function.Predicate;
 import org.apache.spark.sql.classic.DataFrameWriter;
 import org.apache.spark.sql.classic.DataFrameWriterV2;
 import org.apache.spark.sql.classic.DataStreamWriter;
@@ -20,7 +21,16 @@ enum WriterApi {
    * Returns whether this writer is on the thread's stack. Under Spark Connect, no batch writer is.
    */
   boolean isCaller() {
+    return isCaller(methodName -> true);
+  }
+
+  boolean isCaller(Predicate<String> methodFilter) {
     return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(className)));
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame ->
+                        frame.getClassName().equals(className)
+                            && methodFilter.test(frame.getMethodName())));
   }
 }

@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes a table that has format version 2, but whose files have no row ids yet. */
 class InterruptedUpgradeTest extends SparkFixture {
@@ -64,5 +66,29 @@ class InterruptedUpgradeTest extends SparkFixture {
     assertThat(queryRows("SELECT * FROM input WHERE id > 6"))
         .containsExactlyInAnyOrder("7,a", "8,z", "9,z");
     assertThat(queryRows("SELECT count(DISTINCT _row_id) FROM input")).containsExactly("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE input SET p = 'z' WHERE run_hook(id) = 8",
+        "MERGE INTO input t USING (SELECT 8L id, 'z' p) s ON run_hook(t.id) = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+      })
+  void keepsTheRowIdsThatTheUpgradeAssignsMeanwhile(String statement) {
+    registerHook(() -> assertThat(catalog.loadTable("input").upgradeFormat()).isTrue());
+    runSql(statement);
+    assertThat(queryRows("SELECT id, _row_id, p FROM input"))
+        .containsExactlyInAnyOrderElementsOf(
+            queryRows(
+                "SELECT id, _row_id, if(id = 8, 'z', p) FROM input VERSION AS OF "
+                    + (getVersion("input") - 1)));
+  }
+
+  @Test
+  void evaluatesAChangedRowAgainWithTheIdThatTheUpgradeAssigns() {
+    registerHook(() -> assertThat(catalog.loadTable("input").upgradeFormat()).isTrue());
+    runSql("UPDATE input SET p = 'z' WHERE coalesce(_row_id, run_hook(-id)) < 0");
+    assertThat(queryRows("SELECT count_if(p = 'z'), count(_row_id) FROM input"))
+        .containsExactly("0,8");
   }
 }

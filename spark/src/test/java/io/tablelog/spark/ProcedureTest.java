@@ -191,4 +191,27 @@ class ProcedureTest extends SparkFixture {
     assertThatThrownBy(() -> runSql("CALL lake.system." + call))
         .hasMessageContaining(expectedMessage);
   }
+
+  @Test
+  void importsTimestampPartitionsInTheTimeZoneOfTheSession() {
+    String location = directory.resolve("hours").toString();
+    runSql(
+        "SET spark.sql.session.timeZone=America/New_York",
+        "CREATE TABLE hours (id INT, hour TIMESTAMP, local TIMESTAMP_NTZ) PARTITIONED BY (hour, local)");
+    spark
+        .sql(
+            "SELECT 1 id, TIMESTAMP'2026-05-05 10:00:00.5' hour, TIMESTAMP_NTZ'2026-05-05 10:00:00' local")
+        .write()
+        .partitionBy("hour", "local")
+        .parquet(location);
+    spark
+        .sql("SELECT 2 id")
+        .write()
+        .parquet(location + "/hour=2026-05-05 10%3A00%3A00Z/local=2026-05-05 10%3A00%3A00");
+    runSql("CALL lake.system.import('hours', '" + location + "')");
+    assertThat(queryRows("SELECT id, string(hour), string(local) FROM hours"))
+        .containsExactlyInAnyOrder(
+            "1,2026-05-05 10:00:00.5,2026-05-05 10:00:00",
+            "2,2026-05-05 06:00:00,2026-05-05 10:00:00");
+  }
 }

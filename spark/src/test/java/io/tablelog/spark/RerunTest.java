@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RerunTest extends SparkFixture {
   @BeforeEach
@@ -131,5 +133,41 @@ class RerunTest extends SparkFixture {
       assertLastCommit(version, true);
       assertThat(queryRows("SELECT * FROM " + table)).containsExactlyInAnyOrder("1", "2");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT 1",
+        "INSERT OVERWRITE IDENTIFIER(lower('T')) SELECT 1",
+        "INSERT INTO t WITH ('writer-id' = 'other', 'batch-number' = '1') REPLACE WHERE id = 1 SELECT 1",
+        "WITH c AS (TABLE s) MERGE INTO t USING c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *",
+        "UPDATE t SET id = 1",
+        "DELETE FROM t WHERE id = 1",
+        "TRUNCATE TABLE t",
+        "CALL lake.system.merge('t', 's', 'id')",
+        "CREATE OR REPLACE TABLE t (id BIGINT)"
+      })
+  void recognizesRerunThatNoLongerFitsTheSchema(String statement) {
+    runSql("CREATE TEMPORARY VIEW s AS SELECT 1L id");
+    runBatch(1, statement);
+    long version = getVersion("t");
+    runSql("ALTER TABLE t ADD COLUMN tag STRING", "ALTER TABLE t RENAME COLUMN id TO key");
+    runBatch(1, "EXPLAIN " + statement);
+    runSql(statement);
+    assertLastCommit(version, true);
+    assertThat(getVersion("t")).isEqualTo(version + 2);
+  }
+
+  @Test
+  void recognizesRerunOfCreateTableAsSelect() {
+    String create = "CREATE TABLE created AS SELECT 1L AS id";
+    runBatch(1, create);
+    long version = getVersion("created");
+    runBatch(2, "INSERT INTO created VALUES (2)");
+    runBatch(1, create);
+    assertLastCommit(version, true);
+    assertThatThrownBy(() -> runBatch(3, create)).hasMessageContaining("ALREADY_EXISTS");
+    assertThat(queryRows("TABLE created")).containsExactlyInAnyOrder("1", "2");
   }
 }

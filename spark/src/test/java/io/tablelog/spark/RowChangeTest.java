@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.collection.immutable.Map.Map1;
 
 /** MERGE, UPDATE and DELETE with unusual sources, conditions and values. */
 class RowChangeTest extends SparkFixture {
@@ -91,6 +93,7 @@ class RowChangeTest extends SparkFixture {
           MERGE INTO a USING s ON a.id = s.id \
           WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT * | null,1,10 x,2,2 null,3,3
           CALL lake.system.merge('a', 's', 'id') | null,1,10 x,2,2 null,3,3
+          INSERT INTO a REPLACE WHERE id != 2 SELECT * FROM s WHERE id = 3 | x,2,20 null,3,3
           """)
   void keepsTheValuesOfAConcurrentlyAddedColumn(String statement, String expectedRows) {
     runSql("CREATE TABLE a (id BIGINT, v BIGINT)", "INSERT INTO a VALUES (1, 10)");
@@ -285,7 +288,15 @@ class RowChangeTest extends SparkFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rand(7)", "randn(7)", "uniform(0, 9, 7)", "randstr(5, 7)"})
+  @ValueSource(
+      strings = {
+        "rand(7)",
+        "randn(7)",
+        "uniform(0, 9, 7)",
+        "randstr(5, 7)",
+        "uuid(7)",
+        "shuffle(array(id, 1), 7)"
+      })
   void refusesASeedThatAnAssignmentWouldIgnore(String value) {
     assertThatThrownBy(() -> runSql("UPDATE t SET v = string(" + value + ")"))
         .hasMessageContaining("cannot honour the seed");
@@ -361,6 +372,113 @@ class RowChangeTest extends SparkFixture {
     runSql(merge + "NOT MATCHED BY SOURCE THEN DELETE");
     assertCounts(2, 0);
     runSql(merge + "MATCHED THEN DELETE");
+    assertCounts(0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          struct(5 a) | [5,2,[3,4]]
+          struct(struct(7 D) nested, 5 A) | [5,2,[3,7]]
+          struct(5 a, 6 b, CAST(NULL AS STRUCT<c INT>) nested) | [5,6,[null,4]]
+          struct(5 a, CAST(NULL AS STRUCT<c INT, d INT>) nested, 9 e) | [5,2,null,9]
+          CAST(NULL AS STRUCT<a INT>) | [null,2,[3,4]]
+          NULL | null
+          """)
+  void keepsTheStructMembersThatTheSourceLacks(String sourceValue, String expectedValue) {
+    runSql(
+        "REPLACE TABLE t AS SELECT 1 id, struct(1 a, 2 b, struct(3 c, 4 d) nested) profile",
+        UPSERT.formatted("WITH SCHEMA EVOLUTION", "SELECT 1 id, " + sourceValue + " profile"));
+    assertThat(queryRows("SELECT profile FROM t")).containsExactly(expectedValue);
+  }
+
+  @Test
+  void keepsANullStructIfTheNarrowerSourceStructIsNull() {
+    runSql("REPLACE TABLE t AS FROM VALUES (1, NULL), (2, struct(1 a, 2 b)) AS (id, profile)");
+    spark
+        .sql("FROM VALUES (1, NULL), (2, struct(5 a)) AS s(id, profile)")
+        .mergeInto("t", functions.expr("t.id = s.id"))
+        .whenMatched()
+        .updateAll()
+        .withSchemaEvolution()
+        .merge();
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1,null", "2,[5,2]");
+  }
+
+  @Test
+  void addsTheStructMembersOfAnAliasedSourceColumn() {
+    runSql("REPLACE TABLE t AS SELECT 1 id, struct(1 a) profile");
+    spark
+        .sql("FROM VALUES (1, struct(5 a, 6 b)) AS s(id, profile)")
+        .mergeInto("t", functions.expr("t.id = s.id"))
+        .whenMatched()
+        .update(new Map1<>("profile", functions.col("s.profile").alias("profile")))
+        .withSchemaEvolution()
+        .merge();
+    assertThat(queryRows("TABLE t")).containsExactly("1,[5,6]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'Mira' COLLATE UTF8_LCASE | 'mira' COLLATE UTF8_LCASE | md5(binary(k)) COLLATE UTF8_BINARY
+          'a' COLLATE UTF8_BINARY_RTRIM | 'a ' COLLATE UTF8_BINARY_RTRIM | string(length(k))
+          array('e' COLLATE UNICODE_CI_AI) | array('é' COLLATE UNICODE_CI_AI) | string(ascii(k[0]))
+          0.0D | -0.0D | string(k)
+          map('id', 'a') | map('id', 'b') | k['id']
+          struct('a' id, map(1, 2) m) | struct('b' id, map(1, 2) m) | k.id
+          parse_json('1') | parse_json('2') | variant_get(k, '$', 'string')
+          """)
+  void evaluatesACorrelatedConditionOnEachValue(String first, String second, String function) {
+    String exists = "EXISTS (SELECT 1 FROM s WHERE " + function + " = t.v)";
+    runSql(
+        "CREATE TEMPORARY VIEW s AS SELECT array(%s, %s)[int(id > 0)] k FROM range(3)"
+            .formatted(first, second),
+        "INSERT OVERWRITE t SELECT DISTINCT 1, " + function + " FROM s UNION ALL SELECT 2, 'other'",
+        "UPDATE t SET id = id + 10 WHERE " + exists,
+        "DELETE FROM t WHERE NOT " + exists);
+    assertThat(queryRows("SELECT id FROM t")).containsExactly("11", "11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE u SET origin = _file, position = _pos WHERE run_hook(id) = 3",
+        "UPDATE u SET origin = input_file_name(), position = id WHERE run_hook(id) = 3",
+        "MERGE INTO u USING (SELECT id FROM range(3, 4)) s ON u.id = run_hook(s.id) WHEN MATCHED THEN UPDATE SET origin = u._file, position = u._pos"
+      })
+  void assignsTheRowAddressOfTheVersionBeforeItsCommit(String statement) {
+    runSql("CREATE TABLE u AS SELECT 3 - id AS id, '' origin, -1L position FROM range(0, 4, 1, 1)");
+    registerHook(
+        runConcurrently("CALL lake.system.compact('u', sort_by => 'id', rewrite_all => true)"));
+    runSql(statement);
+    assertThat(queryRows("SELECT origin, position FROM u WHERE id = 3"))
+        .isEqualTo(
+            queryRows(
+                "SELECT _file, _pos FROM u VERSION AS OF %d WHERE id = 3"
+                    .formatted(getVersion("u") - 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v COLLATE UTF8_LCASE = 'OLD'",
+        "v = 'OLD' COLLATE UNICODE_CI",
+        "v COLLATE UTF8_LCASE IN ('OLD', 'X')",
+        "v COLLATE UTF8_LCASE < 'P'",
+        "v COLLATE UTF8_LCASE LIKE 'OL%'",
+        "v COLLATE UTF8_BINARY_RTRIM = 'old '"
+      })
+  void prunesNoFileByAConditionWithACollation(String condition) {
+    assertThat(queryRows("SELECT id FROM t WHERE " + condition)).hasSize(8);
+    runSql("INSERT INTO t REPLACE WHERE id < 4 AND " + condition + " VALUES (0, 'old')");
+    assertCounts(5, 0);
+    runSql("DELETE FROM t WHERE " + condition);
     assertCounts(0, 0);
   }
 }

@@ -154,4 +154,26 @@ class WriteOptionsTest extends SparkFixture {
         "INSERT INTO lists REPLACE WHERE " + condition + " VALUES (2, array(7, 8))");
     assertThat(queryRows("SELECT id, items[0] FROM lists")).containsExactlyInAnyOrder("1,1", "2,7");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p = 'b'", "id < 3", "id = NULL"})
+  void refusesRowsOutsideTheConditionOfAnOverwrite(String condition) {
+    assertThatThrownBy(
+            () -> runSql("INSERT INTO t REPLACE WHERE " + condition + " VALUES (9, 'a')"))
+        .hasStackTraceContaining("does not match");
+    assertThatThrownBy(
+            () ->
+                spark.sql("SELECT 9L id, 'a' p").writeTo("t").overwrite(functions.expr(condition)))
+        .hasStackTraceContaining("does not match");
+    assertIds("1", "2", "3");
+  }
+
+  @Test
+  void mergesSchemasInASqlInsertByName() {
+    runSql(
+        "INSERT INTO t WITH ('mergeSchema' = 'true') BY NAME SELECT 8L id, 0.5F score",
+        "INSERT INTO t WITH ('mergeSchema' = 'true') BY NAME SELECT max(id) + 1 id, 0.123456789012D score FROM t");
+    assertThat(queryRows("SELECT id, score FROM t WHERE id > 3"))
+        .containsExactlyInAnyOrder("8,0.5", "9,0.123456789012");
+  }
 }

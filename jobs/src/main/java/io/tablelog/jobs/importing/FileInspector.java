@@ -19,6 +19,8 @@ import io.tablelog.parquet.format.ParquetField;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.format.ParquetTypes;
 import io.tablelog.parquet.store.FileStores;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,8 +55,10 @@ public final class FileInspector {
   private final TableDefinition definition;
   private final ParquetFooter footer;
   private final boolean hasFieldIds;
+  private final ZoneId timeZone;
 
-  private FileInspector(TableDefinition definition, ParquetFooter footer) {
+  private FileInspector(TableDefinition definition, ParquetFooter footer, ZoneId timeZone) {
+    this.timeZone = timeZone;
     this.definition = definition;
     this.footer = footer;
     this.hasFieldIds =
@@ -68,15 +72,21 @@ public final class FileInspector {
    *
    * @param directory the absolute location being imported, without a trailing slash
    * @param key the file's path below {@code directory}
+   * @param timeZone the zone of a timestamp in {@code key} that has no offset
    */
   public static CompletableFuture<DataFile> inspectFile(
-      FileStores stores, TableDefinition definition, String directory, String key, long byteCount) {
+      FileStores stores,
+      TableDefinition definition,
+      String directory,
+      String key,
+      long byteCount,
+      ZoneId timeZone) {
     String location = directory + "/" + key;
     FileStores.StoredFile stored = stores.resolveLocation(location);
     return ParquetFooter.readObject(stored.store(), stored.key(), byteCount)
         .thenCompose(
             footer ->
-                CompletableFuture.completedFuture(new FileInspector(definition, footer))
+                CompletableFuture.completedFuture(new FileInspector(definition, footer, timeZone))
                     .thenCompose(inspector -> inspector.checkFile(stored, key))
                     .handle(
                         (builder, failure) -> {
@@ -231,7 +241,9 @@ public final class FileInspector {
           field.name());
       return lower;
     }
-    Value value = HivePaths.parseValue(field, pathText);
+    // A stored column, which must equal the directory value, does not depend on the time zone.
+    Value value =
+        HivePaths.parseValue(field, pathText, stored.isEmpty() ? timeZone : ZoneOffset.UTC);
     checkArgument(
         rowCount == 0 || stored.isEmpty() || hasSingleValue(stored.get(), value, rowCount),
         "the values of column '%s' differ from the directory value '%s', or have no statistics",

@@ -12,6 +12,9 @@ import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.format.ValueRules;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,18 +68,35 @@ final class HivePaths {
     return URLDecoder.decode(escaped, UTF_8);
   }
 
-  static @Nullable Value parseValue(Field field, String text) {
+  /** Reads a timestamp without an offset in {@code timeZone}. */
+  static @Nullable Value parseValue(Field field, String text, ZoneId timeZone) {
     Type type = field.type();
     if (text.equals(NULL_TEXT) || (type != PrimitiveType.STRING && text.equals("NULL"))) {
       return null;
     }
     try {
-      Value value = Value.of(type, parseObject(type, text));
+      Value value =
+          Value.of(
+              type,
+              type == PrimitiveType.TIMESTAMP
+                  ? applyTimeZone(text, timeZone)
+                  : parseObject(type, text));
       ValueRules.checkValue(type, value);
       return value;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "directory value '%s' does not fit column %s".formatted(text, field), e);
+    }
+  }
+
+  /** Returns {@code text} itself, unless it is a date and time without an offset. */
+  private static Object applyTimeZone(String text, ZoneId timeZone) {
+    String isoText = text.replace(' ', 'T');
+    try {
+      return LocalDateTime.parse(isoText.contains("T") ? isoText : isoText + "T00:00")
+          .atZone(timeZone);
+    } catch (DateTimeParseException e) {
+      return text;
     }
   }
 

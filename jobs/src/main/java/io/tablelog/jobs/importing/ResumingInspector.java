@@ -7,6 +7,7 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectInfo;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,12 @@ public final class ResumingInspector implements SourceInspector {
       Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
           object ->
               FileInspector.inspectFile(
-                      stores, definition, source.directory(), object.key(), object.byteCount())
+                      stores,
+                      definition,
+                      source.directory(),
+                      object.key(),
+                      object.byteCount(),
+                      ZoneOffset.UTC)
                   .thenApply(
                       file -> {
                         journal.recordFile(object, file);

@@ -89,13 +89,17 @@ final class Backlog {
 
   /** Returns the estimated cost of the work, in bytes. */
   long getWeight() {
-    return changes.values().stream().mapToLong(FileChange::getWeight).sum();
+    return changes.values().stream()
+        .flatMap(FileChange::splitIfRenumbered)
+        .mapToLong(FileChange::getWeight)
+        .sum();
   }
 
   /** Removes all changes. The caller examines them, and then calls {@link #setActions}. */
   List<FileChange> takeChanges() {
     List<FileChange> taken =
         changes.values().stream()
+            .flatMap(FileChange::splitIfRenumbered)
             .sorted(Comparator.comparing(FileChange::getFile, OLDEST_FIRST))
             .toList();
     changes.clear();

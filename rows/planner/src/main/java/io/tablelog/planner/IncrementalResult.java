@@ -145,7 +145,10 @@ final class IncrementalResult {
   private void applyWrites(List<FileChange> changes, MatchTask.Writes writes) {
     edits.addOutputs(writes.outputs());
     for (FileChange change : changes) {
-      DataFile file = change.getFile();
+      DataFile file = change.after();
+      if (file == null) {
+        continue;
+      }
       FileActions actions = writes.actions().get(file.getPhysicalPath());
       if (actions != null) {
         backlog.setActions(file, actions);

@@ -46,7 +46,8 @@ public final class RowChangeJob extends TableJob {
    *
    * @param batch null to commit without a batch id
    * @throws CommitConflictException also if {@link Statement#getOtherReads} have changed
-   * @throws SchemaChangedException if the statement must be prepared for another definition
+   * @throws SchemaChangedException if the statement must be prepared for another definition. The
+   *     transaction has then advanced to that definition, and has none of the statement's edits.
    */
   public static JobResult commitStatement(
       Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {

@@ -70,6 +70,11 @@ final class StatementRun {
     result = new IncrementalResult(plan, execution, source, backlog, edits);
     delays = new WriterDelays(transaction, readPredicate, policy, execution.getMaxDriverWeight());
     transaction.setPreviewListener(result::prefetchFiles);
+    transaction.setDefinitionCheck(
+        current ->
+            fitsDefinition(current)
+                ? Optional.empty()
+                : Optional.of("The statement was planned for an earlier definition"));
   }
 
   private static StatementPlan createPlan(
@@ -201,9 +206,6 @@ final class StatementRun {
 
   private void advanceReadVersion() {
     List<Change> commits = transaction.advanceReadVersion();
-    if (!isPlanValid(transaction.getSnapshot())) {
-      throw new SchemaChangedException(transaction.getSnapshot().getVersion());
-    }
     for (Change commit : commits) {
       if ((commit.entry().kind() != HistoryEntry.Kind.COMPACTION || statement.dependsOnFileLayout())
           && Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
@@ -212,20 +214,28 @@ final class StatementRun {
         throw new StaleSourceException(
             Predicates.or(readPredicate, statement.getOtherReads()), commit.entry().version());
       }
-      backlog.addCommit(commit);
     }
+    if (!isPlanValid(transaction.getSnapshot())) {
+      edits.cancelEdits();
+      throw new SchemaChangedException(transaction.getSnapshot().getVersion());
+    }
+    commits.forEach(backlog::addCommit);
   }
 
   /** A change of properties is harmless, unless the statement's own commit alters the table. */
   private boolean isPlanValid(Snapshot snapshot) {
-    TableDefinition first = firstSnapshot.getDefinition();
     TableDefinition current = snapshot.getDefinition();
     return hasLineage(snapshot) == hasLineage(firstSnapshot)
-        && copiesOnWrite(snapshot) == copiesOnWrite(firstSnapshot)
-        && current.getSchema().equals(first.getSchema())
-        && current.getPartitionFieldIds().equals(first.getPartitionFieldIds())
+        && fitsDefinition(current)
         && (snapshot.getDefinitionVersion() == firstSnapshot.getDefinitionVersion()
             || transaction.getDefinition().equals(current));
+  }
+
+  private boolean fitsDefinition(TableDefinition current) {
+    TableDefinition first = firstSnapshot.getDefinition();
+    return current.getSchema().equals(first.getSchema())
+        && current.getPartitionFieldIds().equals(first.getPartitionFieldIds())
+        && (copiesOnWrite(firstSnapshot) || TableProperties.allowsDeletionVectors(current));
   }
 
   private static boolean hasLineage(Snapshot snapshot) {

@@ -121,7 +121,12 @@ final class AlignAssignments extends Rule<LogicalPlan> {
       LogicalPlan target, Seq<Assignment> assignments, boolean fromStar, boolean evolvesSchema) {
     checkAssignments(assignments);
     return AssignmentUtils.alignUpdateAssignments(
-        target.output(), assignments, fromStar, evolvesSchema);
+        target.output(),
+        fromStar && evolvesSchema
+            ? Seqs.collect(Seqs.stream(assignments).map(StructAssignments::keepAbsentMembers))
+            : assignments,
+        fromStar,
+        evolvesSchema);
   }
 
   /** The target's output has the hidden columns if a condition reads one. They get placeholders. */

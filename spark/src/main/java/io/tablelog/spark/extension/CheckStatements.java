@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.spark.read.ReadOptions;
 import io.tablelog.spark.session.WarehouseCatalog;
+import io.tablelog.spark.statement.Commands;
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -24,6 +25,14 @@ final class CheckStatements extends Rule<LogicalPlan> {
                 && isBatchReadWithOptions(relation)
                 && Relations.resolveTablelogRelation(relation).isPresent()) {
               ReadOptions.validateOptions(relation.options().asCaseSensitiveMap());
+            } else if (Commands.isRowChange(node)) {
+              Commands.findSeededCall(node)
+                  .filter(
+                      call -> Relations.resolveTablelogRelation(node.children().head()).isPresent())
+                  .ifPresent(
+                      call -> {
+                        throw Commands.createSeedError(call);
+                      });
             }
             return BoxedUnit.UNIT;
           });

@@ -4,26 +4,24 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.WriteOptions;
+import io.tablelog.spark.write.WriteStatements;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
+import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.Assignment;
 import org.apache.spark.sql.catalyst.plans.logical.InsertAction;
 import org.apache.spark.sql.catalyst.plans.logical.InsertStarAction;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeAction;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
-import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
-import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateAction;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateStarAction;
-import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.SparkSession;
@@ -34,7 +32,6 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
 import scala.collection.immutable.Seq;
-import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Adds and widens columns for {@code mergeSchema} and MERGE WITH SCHEMA EVOLUTION, before Spark
@@ -53,33 +50,20 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
       return Relations.resolveTablelogRelation(merge.targetTable())
           .map(target -> evolveForMerge(merge, target))
           .orElse(plan);
-    } else if (plan instanceof V2WriteCommand write && write.isByName()) {
-      Map<String, String> options = CollectionConverters.asJava(getWriteOptions(write));
-      if (WriteOptions.mergesSchema(options)) {
-        return Relations.resolveTablelogRelation((LogicalPlan) write.table())
-            .map(target -> evolveForWrite(write, target))
-            .orElse(plan);
-      }
+    } else if (WriteStatements.isByName(plan)
+        && WriteOptions.mergesSchema(WriteStatements.getOptions(plan))) {
+      return WriteStatements.findTarget(plan)
+          .flatMap(Relations::resolveTablelogRelation)
+          .map(target -> evolveForWrite(plan, target))
+          .orElse(plan);
     }
-    return plan;
+    return plan instanceof Union ? plan.mapChildren(this::apply) : plan;
   }
 
-  private static scala.collection.Map<String, String> getWriteOptions(V2WriteCommand write) {
-    if (write instanceof AppendData append) {
-      return append.writeOptions();
-    } else if (write instanceof OverwriteByExpression overwrite) {
-      return overwrite.writeOptions();
-    }
-    return write instanceof OverwritePartitionsDynamic overwrite
-        ? overwrite.writeOptions()
-        : CollectionConverters.asScala(Map.<String, String>of());
-  }
-
-  private static LogicalPlan evolveForWrite(V2WriteCommand write, DataSourceV2Relation target) {
-    return (LogicalPlan)
-        evolveTarget(target, analyzeQuery(write.query()).schema())
-            .map(write::withNewTable)
-            .orElse(write);
+  private static LogicalPlan evolveForWrite(LogicalPlan write, DataSourceV2Relation target) {
+    return evolveTarget(target, analyzeQuery(write.children().head()).schema())
+        .map(evolved -> WriteStatements.replaceTarget(write, evolved))
+        .orElse(write);
   }
 
   /** Returns a plain MERGE into the evolved table. */
@@ -166,6 +150,9 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
 
   /** Returns the parts of a column reference that precede {@code path}, if it ends with that. */
   private static Optional<Seq<String>> findPrefix(Expression reference, List<String> path) {
+    if (reference instanceof Alias alias) {
+      return findPrefix(alias.child(), path);
+    }
     if (!(reference instanceof Attribute column)) {
       return Optional.empty();
     }

@@ -20,6 +20,10 @@ final class SessionRules {
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
     extensions.injectHintResolutionRule(session -> new CheckStatements());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
+    extensions.injectHintResolutionRule(session -> new ResolveWriteTargets());
+    // Spark 4.2 may bind the parameter of an IDENTIFIER clause after the hint rules.
+    extensions.injectResolutionRule(session -> new ResolveWriteTargets());
+    extensions.injectHintResolutionRule(session -> new SkipCommittedStatements());
     extensions.injectHintResolutionRule(session -> new EvolveSchemas());
     extensions.injectResolutionRule(session -> new AlignAssignments());
     extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());

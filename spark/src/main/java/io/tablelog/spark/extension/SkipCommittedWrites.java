@@ -1,12 +1,17 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.session.WarehouseCatalog;
+import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.RetryableWrite;
-import java.util.ArrayList;
-import java.util.List;
+import io.tablelog.spark.write.WriteStatements;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
+import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
-import scala.Some;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -16,17 +21,27 @@ import scala.jdk.javaapi.CollectionConverters;
 final class SkipCommittedWrites extends SparkStrategy {
   @Override
   public Seq<SparkPlan> apply(LogicalPlan plan) {
-    List<SparkPlan> plans = new ArrayList<>();
-    // Spark's write commands share no accessor for their write.
-    for (int index = 0; index < plan.productArity(); index++) {
-      if (plan.productElement(index) instanceof Some<?> field
-          && field.get() instanceof RetryableWrite write) {
-        write
-            .planRerun()
-            .map(action -> new DriverActionExec("CommittedWrite", action))
-            .ifPresent(plans::add);
-      }
+    return Seqs.collect(
+        planRerun(plan).stream().map(action -> new DriverActionExec("CommittedWrite", action)));
+  }
+
+  private static Optional<Runnable> planRerun(LogicalPlan plan) {
+    if (plan instanceof CommittedStatement statement) {
+      return Optional.of(statement.getAction());
+    } else if (plan instanceof CreateTableAsSelect create
+        && !create.ignoreIfExists()
+        && create.name() instanceof ResolvedIdentifier name
+        && name.catalog() instanceof WarehouseCatalog catalog
+        && ((TableCatalog) catalog).tableExists(name.identifier())) {
+      // Spark would fail before it builds the write.
+      return CreationWrite.planRerun(
+          catalog.getWarehouse(),
+          name.identifier().name(),
+          CollectionConverters.asJava(create.writeOptions()),
+          "append");
     }
-    return CollectionConverters.asScala(plans).toSeq();
+    return WriteStatements.findWrite(plan).orElse(null) instanceof RetryableWrite write
+        ? write.planRerun()
+        : Optional.empty();
   }
 }

@@ -9,9 +9,12 @@ import io.tablelog.jobs.importing.SourceInspector;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.spark.session.StorageAccess;
 import java.io.Serializable;
+import java.time.ZoneId;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.util.DateTimeUtils;
+import org.apache.spark.sql.internal.SQLConf;
 import scala.Tuple2;
 
 /** Reads the footers of an import on executors. */
@@ -22,6 +25,7 @@ record ExecutorInspector(StorageAccess storage) implements SourceInspector, Seri
   @Override
   public List<DataFile> inspectFiles(ImportSource source, TableDefinition definition) {
     String directory = source.directory();
+    ZoneId timeZone = DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone());
     // A session may use Kryo for RDD elements, which cannot serialize a record.
     List<Tuple2<String, Long>> listed =
         source.files().stream().map(file -> new Tuple2<>(file.key(), file.byteCount())).toList();
@@ -34,7 +38,12 @@ record ExecutorInspector(StorageAccess storage) implements SourceInspector, Seri
                         FOOTER_CONCURRENCY,
                         file ->
                             FileInspector.inspectFile(
-                                storage.getStores(), definition, directory, file._1(), file._2()))
+                                storage.getStores(),
+                                definition,
+                                directory,
+                                file._1(),
+                                file._2(),
+                                timeZone))
                     .iterator())
         .collect();
   }

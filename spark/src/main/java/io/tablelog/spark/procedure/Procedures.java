@@ -25,7 +25,6 @@ import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.BatchIds;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.types.DataTypes;
@@ -91,10 +90,14 @@ public final class Procedures {
                 .map(Integer::parseInt)
                 .orElse(RedoPolicy.DEFAULT.maxRoundCount()));
     TableVersion head = warehouse.loadHead(arguments.getText("table"));
-    LogicalPlan command =
-        Upserts.createCommand(head, arguments.getText("source"), arguments.getNames("key"));
     return Result.describeJob(
-        StatementRunner.runCommand(head, command, policy, arguments.toOptions()));
+        StatementRunner.runCommand(
+            head,
+            "merge",
+            () ->
+                Upserts.createCommand(head, arguments.getText("source"), arguments.getNames("key")),
+            policy,
+            arguments.toOptions()));
   }
 
   private static Result compactFiles(Warehouse warehouse, Arguments arguments) {

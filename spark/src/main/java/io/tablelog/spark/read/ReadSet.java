@@ -2,6 +2,10 @@ package io.tablelog.spark.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tablelog.client.Change;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.DefinitionCheck;
+import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
@@ -13,7 +17,13 @@ import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
+import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
+import org.apache.spark.sql.catalyst.expressions.InputFileName;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.SparkSession;
@@ -33,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadSet {
   private final TableVersion target;
   private final List<Predicate> predicates = new ArrayList<>();
+  private final Set<Long> ownVersions = new HashSet<>();
   private @Nullable Snapshot oldestSnapshot;
   private @Nullable LogicalPlan microBatchPlan;
   private boolean dependsOnFileLayout;
@@ -121,6 +132,8 @@ public final class ReadSet {
   private void addPlan(LogicalPlan plan) {
     plan.foreachWithSubqueries(
         node -> {
+          dependsOnFileLayout |=
+              node.expressions().exists(root -> root.exists(ReadSet::describesInputFile));
           if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof FileScan scan) {
             addRead(scan.getVersion(), scan.getPredicate());
@@ -148,6 +161,17 @@ public final class ReadSet {
         });
   }
 
+  private static boolean describesInputFile(Expression node) {
+    return node instanceof InputFileName
+        || node instanceof InputFileBlockStart
+        || node instanceof InputFileBlockLength;
+  }
+
+  /** Lets these reads precede a commit of an earlier branch of the same multi-insert. */
+  public void addOwnCommit(long version) {
+    ownVersions.add(version);
+  }
+
   public void addRead(TableVersion version, Predicate predicate) {
     if (version.readsHeadOf(target)) {
       predicates.add(predicate);
@@ -171,6 +195,10 @@ public final class ReadSet {
       // The predicates name columns of the version that the query was planned on.
       target.applySchemaChanges(transaction);
       predicates.forEach(transaction::recordRead);
+      if (!ownVersions.isEmpty()) {
+        transaction.advanceReadVersion().forEach(this::checkUnchanged);
+        target.applySchemaChanges(transaction);
+      }
       return transaction;
     } catch (RuntimeException e) {
       transaction.close();
@@ -178,9 +206,29 @@ public final class ReadSet {
     }
   }
 
+  private void checkUnchanged(Change commit) {
+    long version = commit.entry().version();
+    if (!ownVersions.contains(version)
+        && (commit.entry().kind() != HistoryEntry.Kind.COMPACTION || dependsOnFileLayout)
+        && !(commit.addedFiles().isEmpty() && commit.removedFiles().isEmpty())) {
+      throw new CommitConflictException(
+          "Version %s changed rows that this branch of the statement read. Earlier branches have committed as versions %s."
+              .formatted(version, ownVersions),
+          version,
+          List.of());
+    }
+  }
+
   /** Records these reads in the commit that replaces their table. */
   public void recordReads(TableCreation replacement) {
     predicates.forEach(
         predicate -> replacement.recordRead(requireNonNull(oldestSnapshot), predicate));
+  }
+
+  /** Returns a check that the table still has the columns that these reads saw. */
+  public DefinitionCheck createSchemaCheck() {
+    return oldestSnapshot == null
+        ? DefinitionCheck.NONE
+        : DefinitionCheck.requireSchema(oldestSnapshot.getDefinition().getSchema());
   }
 }

@@ -9,6 +9,7 @@ import io.tablelog.spark.session.VersionedTable;
 import java.util.List;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Rand;
@@ -28,6 +29,7 @@ import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.Option;
 import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Reads Spark's MERGE, UPDATE and DELETE commands. */
 public final class Commands {
@@ -110,10 +112,32 @@ public final class Commands {
         || (node instanceof Randn normal && !normal.hideSeed())
         || (node instanceof Uniform uniform && !uniform.hideSeed())
         || (node instanceof RandStr text && !text.hideSeed())) {
-      throw new IllegalArgumentException(
-          "An assignment cannot honour the seed of %s; omit it, or compute the value in the source of a MERGE"
-              .formatted(node.sql()));
+      throw createSeedError(node);
     }
     return node;
+  }
+
+  /**
+   * Returns a call of uuid or shuffle whose SQL text has a seed, from the assignments of a command
+   * that is not analyzed yet. The analyzer and the DataFrame API give every such call a seed.
+   */
+  public static Optional<Expression> findSeededCall(LogicalPlan command) {
+    return Seqs.stream(command.expressions())
+        .flatMap(root -> OptionConverters.toJava(root.find(Commands::isSeededCall)).stream())
+        .findFirst();
+  }
+
+  private static boolean isSeededCall(Expression node) {
+    return node instanceof UnresolvedFunction call
+        && call.origin().line().isDefined()
+        && ((call.nameParts().last().equalsIgnoreCase("uuid") && call.arguments().size() == 1)
+            || (call.nameParts().last().equalsIgnoreCase("shuffle")
+                && call.arguments().size() == 2));
+  }
+
+  public static IllegalArgumentException createSeedError(Expression call) {
+    return new IllegalArgumentException(
+        "An assignment cannot honour the seed of %s; omit it, or compute the value in the source of a MERGE"
+            .formatted(call.sql()));
   }
 }

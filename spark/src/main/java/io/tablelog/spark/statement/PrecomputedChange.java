@@ -49,11 +49,13 @@ import scala.Option;
  */
 final class PrecomputedChange {
   private final RowChange change;
+  private final Schema schema;
   private final DataSourceV2Relation target;
   private final List<NamedExpression> sourceColumns = new ArrayList<>();
 
-  private PrecomputedChange(RowChange change) {
+  private PrecomputedChange(RowChange change, Schema schema) {
     this.change = change;
+    this.schema = schema;
     this.target = ((DataSourceV2Relation) change.target()).withMetadataColumns();
   }
 
@@ -63,7 +65,7 @@ final class PrecomputedChange {
 
   /** Returns an equivalent merge for which {@link #isRequired} is false. */
   static RowChange convertToMerge(RowChange change, TableVersion version) {
-    return new PrecomputedChange(change).createMerge(version);
+    return new PrecomputedChange(change, version.getSchema()).createMerge(version);
   }
 
   private static boolean needsQuery(Expression expression, Schema schema) {
@@ -86,7 +88,7 @@ final class PrecomputedChange {
         Expressions.createAlias(
             change.source().isEmpty()
                 ? new Literal(0, DataTypes.IntegerType)
-                : selectClause(hasSourceRow.toAttribute(), version.getSchema()));
+                : selectClause(hasSourceRow.toAttribute()));
     LogicalPlan rows =
         change
             .source()
@@ -132,9 +134,9 @@ final class PrecomputedChange {
    * Returns the index of a joined row's clause, or null if it has none. A match without a clause
    * gets -1, because it counts in the cardinality check.
    */
-  private Expression selectClause(Attribute sourceMarker, Schema schema) {
+  private Expression selectClause(Attribute sourceMarker) {
     Expression lacksSource = new IsNull(sourceMarker);
-    Expression lacksTarget = new IsNull(getColumn(HiddenColumn.POSITION, schema));
+    Expression lacksTarget = new IsNull(getColumn(HiddenColumn.POSITION));
     Expression isMatch = new Not(new Or(lacksSource, lacksTarget));
     List<Expression> conditions =
         Streams.<Expression>concat(
@@ -168,14 +170,15 @@ final class PrecomputedChange {
   }
 
   private Expression precomputeValue(Expression value, Expression guard) {
-    return value instanceof Attribute && Expressions.readsOnly(value, target)
+    return value instanceof Attribute
+            && Expressions.readsOnly(value, target)
+            && !needsQuery(value, schema)
         ? value
         : addSourceColumn(new If(guard, value, new Literal(null, value.dataType())));
   }
 
   /** Row ids are the better address, because they stay valid if compaction moves the rows. */
   private Expression matchAddresses(TableVersion version) {
-    Schema schema = version.getSchema();
     Expression pruningFilter =
         Expressions.combineConjuncts(
             Expressions.splitConjuncts(getRowFilter()).stream()
@@ -188,7 +191,7 @@ final class PrecomputedChange {
         (version.hasRowIds(changeable)
                 ? Stream.of(HiddenColumn.ROW_ID)
                 : Stream.of(HiddenColumn.FILE, HiddenColumn.POSITION))
-            .map(column -> getColumn(column, schema))
+            .map(column -> getColumn(column))
             .map(column -> new EqualTo(column, addSourceColumn(column)));
     return new And(pruningFilter, Expressions.combineConjuncts(equalities));
   }
@@ -208,7 +211,7 @@ final class PrecomputedChange {
     return column.toAttribute().withNullability(true);
   }
 
-  private Attribute getColumn(HiddenColumn column, Schema schema) {
+  private Attribute getColumn(HiddenColumn column) {
     return target.output().find(attribute -> attribute.name().equals(column.getName(schema))).get();
   }
 

@@ -1,5 +1,6 @@
 package io.tablelog.spark.statement;
 
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Transaction;
@@ -18,6 +19,7 @@ import io.tablelog.spark.write.BatchIds;
 import io.tablelog.spark.write.WriteOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.optimizer.ComputeCurrentTime;
 import org.apache.spark.sql.catalyst.plans.logical.AnalysisHelper;
@@ -32,14 +34,14 @@ import scala.PartialFunction;
 
 /** Commits a MERGE, UPDATE or DELETE through the row-change planner. */
 public final class StatementRunner {
-  private final LogicalPlan command;
+  private final Supplier<LogicalPlan> command;
   private final TableVersion target;
 
   /** The reads behind the rows of foreachBatch, which a second attempt cannot repeat. */
   private final ReadSet microBatchReads;
 
-  private StatementRunner(TableVersion target, LogicalPlan command) {
-    this.command = command;
+  private StatementRunner(TableVersion target, Supplier<LogicalPlan> createCommand) {
+    this.command = Suppliers.memoize(createCommand::get);
     this.target = target;
     this.microBatchReads = ReadSet.findMicroBatchReads(target);
   }
@@ -55,17 +57,27 @@ public final class StatementRunner {
       LogicalPlan command,
       RedoPolicy policy,
       Map<String, String> batchOptions) {
+    return runCommand(target, getOperation(command), () -> command, policy, batchOptions);
+  }
+
+  /** Like the other form, but calls {@code createCommand} only if the batch is not committed. */
+  public static JobResult runCommand(
+      TableVersion target,
+      String operation,
+      Supplier<LogicalPlan> createCommand,
+      RedoPolicy policy,
+      Map<String, String> batchOptions) {
     WriteOptions.checkSessionSettings();
-    StatementRunner runner = new StatementRunner(target, command);
+    StatementRunner runner = new StatementRunner(target, createCommand);
     JobResult result =
         BatchIds.commitJob(
-            new RowChangeJob(target.table(), getOperation(command), policy, runner::prepareAttempt),
+            new RowChangeJob(target.table(), operation, policy, runner::prepareAttempt),
             batchOptions);
     runner.microBatchReads.recordCommit();
     return result;
   }
 
-  private static String getOperation(LogicalPlan command) {
+  public static String getOperation(LogicalPlan command) {
     if (command instanceof MergeIntoTable) {
       return "merge";
     }
@@ -75,7 +87,8 @@ public final class StatementRunner {
   private Statement prepareAttempt(Transaction transaction) {
     Snapshot snapshot = transaction.getSnapshot();
     AddedColumns addedColumns = new AddedColumns(target, snapshot.getDefinition().getSchema());
-    TableVersion version = addedColumns.canExtend(command) ? target.withSnapshot(snapshot) : target;
+    TableVersion version =
+        addedColumns.canExtend(command.get()) ? target.withSnapshot(snapshot) : target;
     version.applySchemaChanges(transaction);
     ReadSet reads = ReadSet.createEmpty(version);
     reads.addUnchangedReads(microBatchReads);
@@ -111,8 +124,10 @@ public final class StatementRunner {
     // A procedure runs inside the analyzer.
     return AnalysisHelper.allowInvokingTransformsInAnalyzer(
         () ->
-            command.transformUpWithSubqueries(
-                PartialFunction.fromFunction(node -> pinRelation(node, snapshot))));
+            command
+                .get()
+                .transformUpWithSubqueries(
+                    PartialFunction.fromFunction(node -> pinRelation(node, snapshot))));
   }
 
   private LogicalPlan pinRelation(LogicalPlan node, Snapshot snapshot) {

@@ -16,12 +16,14 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Exists;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Not;
+import org.apache.spark.sql.catalyst.expressions.RowOrdering;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.expressions.SubExprUtils;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
@@ -31,7 +33,11 @@ import org.apache.spark.sql.catalyst.plans.logical.Limit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.util.UnsafeRowUtils;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DoubleType;
+import org.apache.spark.sql.types.FloatType;
 
 /**
  * Removes the common forms of subqueries from a row change, so that the planner can still catch up
@@ -127,8 +133,28 @@ final class Subqueries {
   private static LogicalPlan selectDistinctKeys(SemiJoin join) {
     List<Attribute> keys = Expressions.listReadColumns(join.rows, Stream.of(join.condition));
     LogicalPlan rows = Expressions.projectColumns(join.rows, keys.stream());
-    return keys.isEmpty()
-        ? (LogicalPlan) Limit.apply(new Literal(1, DataTypes.IntegerType), rows)
-        : new Distinct(rows);
+    if (keys.isEmpty()) {
+      return (LogicalPlan) Limit.apply(new Literal(1, DataTypes.IntegerType), rows);
+    }
+    return keys.stream().allMatch(key -> allowsDistinct(key, join.condition))
+        ? new Distinct(rows)
+        : rows;
+  }
+
+  /**
+   * Returns whether {@code condition} has one result for all values of {@code key} that DISTINCT
+   * merges. A function can distinguish 0.0 from -0.0, and strings that are equal in a collation.
+   */
+  private static boolean allowsDistinct(Attribute key, Expression condition) {
+    DataType type = key.dataType();
+    boolean mergesOnlyIdenticalValues =
+        UnsafeRowUtils.isBinaryStable(type)
+            && !type.existsRecursively(
+                member -> member instanceof FloatType || member instanceof DoubleType);
+    boolean isOnlyCompared =
+        !condition.exists(
+            node ->
+                !(node instanceof BinaryComparison) && node.children().exists(key::semanticEquals));
+    return RowOrdering.isOrderable(type) && (mergesOnlyIdenticalValues || isOnlyCompared);
   }
 }

@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.DefinitionCheck;
+import io.tablelog.client.OperationMismatchException;
 import io.tablelog.client.TableCreation;
 import io.tablelog.client.TableExistsException;
+import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
@@ -78,27 +81,49 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
 
   @Override
   public Optional<Runnable> planRerun() {
-    return BatchIds.findBatchId(rawOptions)
-        .flatMap(
-            batch ->
-                target.warehouse().getCatalog().findCreation(target.name(), batch, getOperation()))
+    return planRerun(target.warehouse(), target.name(), rawOptions, getOperation());
+  }
+
+  /** Implements {@link #planRerun()} for the table that has or had {@code name}. */
+  public static Optional<Runnable> planRerun(
+      Warehouse warehouse, String name, Map<String, String> options, String operation) {
+    return BatchIds.findBatchId(options)
+        .flatMap(batch -> warehouse.getCatalog().findCreation(name, batch, operation))
         .map(
             duplicate ->
                 () -> {
-                  BatchId batch = BatchIds.takeBatchId(rawOptions).orElseThrow();
+                  BatchId batch = BatchIds.takeBatchId(options).orElseThrow();
                   checkState(
-                      target.warehouse().getCatalog().listTables().contains(target.name()),
+                      hasTable(warehouse, name),
                       "Batch %s was committed to table %s, which has since been dropped; use another batch id to create it again",
                       batch,
-                      target.name());
+                      name);
                   StreamingQueries.advanceState();
-                  CommitReports.reportCommit(target.name(), duplicate);
+                  CommitReports.reportCommit(name, duplicate);
                 });
+  }
+
+  private static boolean hasTable(Warehouse warehouse, String name) {
+    try {
+      var unused = warehouse.loadHead(name);
+      return true;
+    } catch (TableNotFoundException e) {
+      return false;
+    }
+  }
+
+  /** Without a query, a replacement that kept the columns was committed as a truncation. */
+  public Optional<Runnable> planRerunWithoutRows() {
+    try {
+      return planRerun(target.warehouse(), target.name(), rawOptions, "delete");
+    } catch (OperationMismatchException e) {
+      return planRerun();
+    }
   }
 
   /** Runs a statement that has no query. */
   public void commitWithoutRows() {
-    planRerun().orElse(() -> toBatch().commit(new WriterCommitMessage[0])).run();
+    toBatch().commit(new WriterCommitMessage[0]);
   }
 
   @Override
@@ -128,8 +153,22 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
               var unused = creation.closeAsync();
             });
     creation.setOperation(getOperation());
-    target.replaced().ifPresent(replaced -> ReadSet.findReads(replaced).recordReads(creation));
+    target.replaced().ifPresent(replaced -> recordReads(replaced, creation));
     return creation;
+  }
+
+  /** The new definition has a copy of the properties, and may have one of the columns. */
+  private static void recordReads(TableVersion replaced, TableCreation creation) {
+    ReadSet reads = ReadSet.findReads(replaced);
+    reads.recordReads(creation);
+    DefinitionCheck schemaCheck = reads.createSchemaCheck();
+    Map<String, String> copiedProperties = replaced.getDefinition().getProperties();
+    creation.setDefinitionCheck(
+        current ->
+            current.getProperties().equals(copiedProperties)
+                ? schemaCheck.findConflict(current)
+                : Optional.of(
+                    "A property changed while the table was being replaced; run the statement again"));
   }
 
   private void commitFiles(TableCreation creation, List<DataFile> files, Optional<BatchId> batch) {

@@ -12,9 +12,6 @@ import io.tablelog.client.TableWrite;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.jobs.JobResult;
-import io.tablelog.jobs.rewrite.RedoPolicy;
-import io.tablelog.planner.RowChangeJob;
-import io.tablelog.planner.engine.Statement;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
@@ -50,6 +47,7 @@ final class DriverCommit {
                     : reads.beginTransaction());
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
     write.setOperation(operation);
+    write.setDefinitionCheck(DefinitionCheck.rejectReplacedFields(target.getSchema()));
   }
 
   /** Ends the commit without blocking. It may be called repeatedly. */
@@ -89,12 +87,8 @@ final class DriverCommit {
   private Committed sendCommit(List<DataFile> files, Optional<BatchId> batch) {
 
     if (replacement != null && write instanceof Transaction transaction) {
-      try (Statement statement = replacement.createStatement(target, reads, files)) {
-        JobResult result =
-            RowChangeJob.commitStatement(
-                transaction, statement, RedoPolicy.DEFAULT, batch.orElse(null));
-        return new Committed(result.version(), result.duplicate(), result.undone());
-      }
+      JobResult result = replacement.commitFiles(transaction, target, reads, files, batch);
+      return new Committed(result.version(), result.duplicate(), result.undone());
     }
     write.addFiles(files);
     if (files.isEmpty() && batch.isEmpty() && target.pendingChanges().isEmpty()) {

@@ -6,6 +6,8 @@ import org.apache.spark.sql.catalyst.expressions.IsNull;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.catalyst.types.DataTypeUtils;
@@ -21,6 +23,9 @@ public final class HideOverwriteConditions extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
+    if (plan instanceof Union || plan instanceof WithCTE) {
+      return plan.mapChildren(this::apply);
+    }
     return plan instanceof OverwriteByExpression overwrite
             && overwrite.table() instanceof DataSourceV2Relation relation
             && relation.table() instanceof VersionedTable

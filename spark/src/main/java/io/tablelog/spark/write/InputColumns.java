@@ -112,7 +112,9 @@ public final class InputColumns {
     RowCondition condition = replaceWhere.get();
     List<Expression> columns =
         new ArrayList<>(conversion.isEmpty() ? createReferences(condition.schema()) : conversion);
-    String message = "A written row does not match replaceWhere " + condition.expression().sql();
+    String message =
+        "A written row does not match replaceWhere or the overwrite condition: "
+            + condition.expression().sql();
     Expression error =
         new Cast(
             new RaiseError(Literal.create(message, DataTypes.StringType)),

@@ -6,12 +6,21 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
+import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /** Decides which rows an overwrite replaces. */
 final class Overwrites {
+  static final Replacement ALL_ROWS = new Replacement.MatchingFiles(Predicates.alwaysTrue());
+
   private Overwrites() {}
 
-  static Replacement replaceRows(TableVersion target, RowCondition condition) {
+  private static Replacement replaceRows(TableVersion target, RowCondition condition) {
     return condition
         .convertExactly(target.getCommittedSchema())
         .filter(
@@ -25,35 +34,70 @@ final class Overwrites {
   }
 
   /**
-   * Narrows an overwrite by the write's options, which Spark does not interpret.
+   * Returns the condition of an optimized {@code command} or of its options. It selects the rows to
+   * replace, and each written row must match it.
    *
-   * @param requested what Spark asks to replace, or empty for an append
+   * @throws IllegalArgumentException if the options contradict the command
    */
-  static Optional<Replacement> applyOptions(
-      TableVersion target,
-      Optional<Replacement> requested,
-      WriteOptions options,
-      Optional<RowCondition> replaceWhere) {
-    if (requested.isEmpty()) {
+  static Optional<RowCondition> findCondition(
+      TableVersion target, LogicalPlan command, WriteOptions options) {
+    Optional<RowCondition> replaceWhere = options.findReplaceWhere(target.getSchema());
+    if (command instanceof AppendData) {
       checkArgument(
           replaceWhere.isEmpty(), "The write option replaceWhere requires the save mode overwrite");
-      return requested;
-    }
-    boolean dynamic = requested.get() instanceof Replacement.WrittenPartitions;
-    if (!options.overwritesPart()) {
-      // Spark has already discarded the statement's PARTITION clause, which a static overwrite
-      // needs.
+    } else if (command instanceof OverwritePartitionsDynamic dynamic) {
+      // Spark has discarded the statement's PARTITION clause, which a static overwrite needs.
       checkArgument(
-          !dynamic || !options.hasOverwriteMode("static"),
+          !options.hasOverwriteMode("static"),
           "The write option partitionOverwriteMode=static conflicts with this dynamic overwrite; set spark.sql.sources.partitionOverwriteMode=static");
-      return requested;
+      // The option overrides the session's mode, but not a call of overwritePartitions(). Only that
+      // call matches columns by name and has its options in the command.
+      checkArgument(
+          replaceWhere.isEmpty() || !dynamic.isByName() || dynamic.writeOptions().isEmpty(),
+          "The write option replaceWhere cannot be combined with overwritePartitions()");
+    } else {
+      Expression condition = HideOverwriteConditions.getCondition((OverwriteByExpression) command);
+      if (!condition.equals(Literal.TrueLiteral())) {
+        checkArgument(
+            !options.overwritesPart(),
+            "The write options replaceWhere and partitionOverwriteMode=dynamic cannot be combined with a PARTITION clause or an overwrite condition");
+        return Optional.of(new RowCondition(target.getSchema(), condition));
+      }
     }
+    return replaceWhere;
+  }
+
+  /** Returns empty for an append. {@code condition} is the result of {@link #findCondition}. */
+  static Optional<Replacement> findReplacement(
+      TableVersion target,
+      LogicalPlan command,
+      WriteOptions options,
+      Optional<RowCondition> condition) {
+    if (command instanceof AppendData) {
+      return Optional.empty();
+    } else if (condition.isPresent()) {
+      return Optional.of(replaceRows(target, condition.get()));
+    }
+    boolean savesPartitions = isSave(command) && options.isDynamicByDefault(target.getDefinition());
     checkArgument(
-        dynamic || requested.get().equals(new Replacement.MatchingFiles(Predicates.alwaysTrue())),
-        "The write options replaceWhere and partitionOverwriteMode=dynamic cannot be combined with a PARTITION clause or an overwrite condition");
+        !savesPartitions || !options.overwritesSchema(),
+        "The write option overwriteSchema requires an overwrite of the whole table; set the write option partitionOverwriteMode=static");
     return Optional.of(
-        replaceWhere
-            .map(condition -> replaceRows(target, condition))
-            .orElseGet(Replacement.WrittenPartitions::new));
+        savesPartitions
+                || command instanceof OverwritePartitionsDynamic
+                || options.hasOverwriteMode("dynamic")
+            ? new Replacement.WrittenPartitions()
+            : ALL_ROWS);
+  }
+
+  /**
+   * Spark plans DataFrameWriter.save as a truncation, whatever the session's mode. Only that method
+   * gives its path to both the command and the target.
+   */
+  private static boolean isSave(LogicalPlan command) {
+    return command instanceof OverwriteByExpression overwrite
+        && overwrite.writeOptions().nonEmpty()
+        && overwrite.table() instanceof DataSourceV2Relation relation
+        && relation.options().containsKey("path");
   }
 }

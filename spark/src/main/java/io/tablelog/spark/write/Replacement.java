@@ -1,11 +1,18 @@
 package io.tablelog.spark.write;
 
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.SchemaChangedException;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.planner.RowChangeJob;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.engine.RowChange;
@@ -14,12 +21,37 @@ import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The rows that an overwrite removes. */
 sealed interface Replacement {
 
   /** Returns the statement that deletes the rows and adds {@code files}. */
   Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files);
+
+  /** Runs that statement until it commits. It continues after a concurrent ADD COLUMN. */
+  default JobResult commitFiles(
+      Transaction transaction,
+      TableVersion target,
+      ReadSet reads,
+      List<DataFile> files,
+      Optional<BatchId> batch) {
+    try (Statement statement = createStatement(target, reads, files)) {
+      return RowChangeJob.commitStatement(
+          transaction, statement, RedoPolicy.DEFAULT, batch.orElse(null));
+    } catch (SchemaChangedException e) {
+      TableDefinition current = transaction.getSnapshot().getDefinition();
+      if (!target.pendingChanges().isEmpty()
+          || !current.getSchema().getFields().containsAll(target.getSchema().getFields())
+          || !current
+              .getPartitionFieldIds()
+              .equals(target.getDefinition().getPartitionFieldIds())) {
+        throw e;
+      }
+      return commitFiles(
+          transaction, target.withSnapshot(transaction.getSnapshot()), reads, files, batch);
+    }
+  }
 
   /** The rows that match any condition. */
   record MatchingRows(RowCondition condition) implements Replacement {

@@ -23,4 +23,13 @@ public interface RetryableWrite {
                   CommitReports.reportCommit(table.getName(), duplicate);
                 });
   }
+
+  /** Never throws, because the statement may be for another format, or may only be explained. */
+  static boolean hasValidBatchId(Map<String, String> options) {
+    try {
+      return BatchIds.findBatchId(options).isPresent();
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      return false;
+    }
+  }
 }

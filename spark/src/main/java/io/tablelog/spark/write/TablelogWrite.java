@@ -1,13 +1,22 @@
 package io.tablelog.spark.write;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import io.tablelog.client.BatchId;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.read.ReadSet;
+import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
@@ -18,20 +27,16 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   private final TableVersion target;
   private final LogicalWriteInfo info;
   private final String operation;
-  private final Supplier<Optional<Replacement>> findReplacement;
-
+  private final boolean overwrites;
   private boolean streaming;
+  private OptionalLong committedVersion = OptionalLong.empty();
 
-  TablelogWrite(
-      TableVersion target,
-      LogicalWriteInfo info,
-      String operation,
-      Supplier<Optional<Replacement>> findReplacement) {
+  TablelogWrite(TableVersion target, LogicalWriteInfo info, boolean overwrites) {
     super(target.getDefinition(), info.schema());
     this.target = target;
     this.info = info;
-    this.operation = operation;
-    this.findReplacement = findReplacement;
+    this.operation = overwrites ? "overwrite" : "append";
+    this.overwrites = overwrites;
   }
 
   @Override
@@ -43,7 +48,7 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   boolean shufflesRows() {
     return streaming
         ? MicroBatchWrite.shufflesRows(info)
-        : WriteOptions.parseOptions(info.options().asCaseSensitiveMap()).findShuffle().orElse(true);
+        : parseOptions().findShuffle().orElse(true);
   }
 
   @Override
@@ -53,27 +58,74 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
 
   @Override
   public BatchWrite toBatch() {
-    WriteOptions options = WriteOptions.parseOptions(info.options().asCaseSensitiveMap());
-    Optional<RowCondition> replaceWhere = options.findReplaceWhere(target.getSchema());
+    Map<TablelogWrite, LogicalPlan> branches = listBranches();
+    LogicalPlan command = requireNonNull(branches.get(this));
+    WriteOptions options = parseOptions();
+    Optional<RowCondition> condition = Overwrites.findCondition(target, command, options);
     Optional<Replacement> replacement =
-        Overwrites.applyOptions(target, findReplacement.get(), options, replaceWhere);
+        Overwrites.findReplacement(target, command, options, condition);
     List<Expression> conversion =
-        InputColumns.addCheck(InputColumns.createConversion(target, info.schema()), replaceWhere);
+        InputColumns.addCheck(InputColumns.createConversion(target, info.schema()), condition);
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
-    DriverCommit commit =
-        new DriverCommit(target, operation, ReadSet.findReads(target), replacement.orElse(null));
-
+    checkLaterBranches(branches, batch);
+    ReadSet reads = ReadSet.findReads(target);
+    branches.keySet().stream()
+        .filter(branch -> branch.target.readsHeadOf(target))
+        .forEach(branch -> branch.committedVersion.ifPresent(reads::addOwnCommit));
+    DriverCommit commit = new DriverCommit(target, operation, reads, replacement.orElse(null));
     return new FileBatchWrite(
         new TaskWriterFactory(
             target.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),
-        files -> commit.commitFiles(files, batch));
+        files -> committedVersion = OptionalLong.of(commit.commitFiles(files, batch).version()));
+  }
+
+  private WriteOptions parseOptions() {
+    return WriteOptions.parseOptions(info.options().asCaseSensitiveMap());
+  }
+
+  /** Returns the writes of the running statement, in order, each with its command. */
+  private static Map<TablelogWrite, LogicalPlan> listBranches() {
+    LogicalPlan statement =
+        DriverResources.getCurrent().findExecution().orElseThrow().optimizedPlan();
+    Map<TablelogWrite, LogicalPlan> branches = new LinkedHashMap<>();
+    for (LogicalPlan command : WriteStatements.listWrites(statement)) {
+      if (WriteStatements.findWrite(command).orElse(null) instanceof TablelogWrite write) {
+        branches.put(write, command);
+      }
+    }
+    return branches;
+  }
+
+  /** Each branch of a multi-insert is a commit, so an invalid one must fail before the first. */
+  private void checkLaterBranches(
+      Map<TablelogWrite, LogicalPlan> branches, Optional<BatchId> batch) {
+    Set<List<Object>> batchKeys = new HashSet<>();
+    batch.map(this::getBatchKey).ifPresent(batchKeys::add);
+    for (TablelogWrite branch :
+        branches.keySet().stream().dropWhile(branch -> !branch.equals(this)).skip(1).toList()) {
+      var unused =
+          Overwrites.findCondition(
+              branch.target, requireNonNull(branches.get(branch)), branch.parseOptions());
+      BatchIds.findBatchId(branch.info.options())
+          .ifPresent(
+              id ->
+                  checkArgument(
+                      batchKeys.add(branch.getBatchKey(id)),
+                      "Several INSERT clauses write table %s as batch %s; give each its own batch-number in its WITH options",
+                      branch.target.table().getName(),
+                      id));
+    }
+  }
+
+  private List<Object> getBatchKey(BatchId batch) {
+    return List.of(target.getTableId(), batch.writerId(), batch.batchNumber());
   }
 
   /** Spark calls this method before it asks for the distribution. */
   @Override
   public StreamingWrite toStreaming() {
     streaming = true;
-    return new MicroBatchWrite(info, operation, findReplacement.get().orElse(null));
+    return new MicroBatchWrite(info, operation, overwrites ? Overwrites.ALL_ROWS : null);
   }
 
   @Override

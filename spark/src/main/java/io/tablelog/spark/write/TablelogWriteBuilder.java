@@ -1,12 +1,7 @@
 package io.tablelog.spark.write;
 
-import io.tablelog.core.expression.Predicates;
-import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
-import java.util.Optional;
-import java.util.function.Supplier;
-import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsDynamicOverwrite;
@@ -18,8 +13,7 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 public final class TablelogWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite {
   private final TableVersion target;
   private final LogicalWriteInfo info;
-  private String operation = "append";
-  private Supplier<Optional<Replacement>> findReplacement = Optional::empty;
+  private boolean overwrites;
 
   public TablelogWriteBuilder(TableVersion target, LogicalWriteInfo info) {
     this.target = target;
@@ -28,7 +22,8 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
 
   @Override
   public WriteBuilder truncate() {
-    return setReplacement(() -> new Replacement.MatchingFiles(Predicates.alwaysTrue()));
+    overwrites = true;
+    return this;
   }
 
   /**
@@ -36,31 +31,26 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
    */
   @Override
   public WriteBuilder overwrite(Predicate[] conjuncts) {
-    return setReplacement(
-        () -> {
-          var statement =
-              (OverwriteByExpression)
-                  DriverResources.getCurrent().findExecution().orElseThrow().optimizedPlan();
-          return Overwrites.replaceRows(
-              target,
-              new RowCondition(
-                  target.getSchema(), HideOverwriteConditions.getCondition(statement)));
-        });
+    overwrites = true;
+    return this;
   }
 
   @Override
   public WriteBuilder overwriteDynamicPartitions() {
-    return setReplacement(Replacement.WrittenPartitions::new);
-  }
-
-  private WriteBuilder setReplacement(Supplier<Replacement> replacement) {
-    operation = "overwrite";
-    findReplacement = () -> Optional.of(replacement.get());
+    overwrites = true;
     return this;
   }
 
   @Override
   public Write build() {
-    return new TablelogWrite(target, info, operation, findReplacement);
+    if (!SchemaEvolution.hasAnalyzerRule()) {
+      DriverResources.getCurrent()
+          .findExecution()
+          .ifPresent(
+              execution ->
+                  WriteStatements.checkAgainstSqlText(
+                      execution.analyzed(), info.options().asCaseSensitiveMap()));
+    }
+    return new TablelogWrite(target, info, overwrites);
   }
 }

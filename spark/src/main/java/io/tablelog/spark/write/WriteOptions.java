@@ -3,6 +3,7 @@ package io.tablelog.spark.write;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
@@ -106,6 +107,23 @@ public final class WriteOptions {
   /** Returns whether the options limit an overwrite to some of the table's rows. */
   public boolean overwritesPart() {
     return values.findValue(REPLACE_WHERE).isPresent() || hasOverwriteMode("dynamic");
+  }
+
+  /**
+   * Returns whether the session's mode is dynamic, matters for {@code table}, and no option
+   * overrides it.
+   */
+  public boolean isDynamicByDefault(TableDefinition table) {
+    return !table.getPartitionFields().isEmpty()
+        && !overwritesPart()
+        && !hasOverwriteMode("static")
+        && SQLConf.get()
+            .getConfString(SQLConf.PARTITION_OVERWRITE_MODE().key())
+            .equalsIgnoreCase("dynamic");
+  }
+
+  static boolean hasReplaceWhere(Map<String, String> input) {
+    return input.keySet().stream().anyMatch(REPLACE_WHERE::matchesKey);
   }
 
   public boolean overwritesSchema() {

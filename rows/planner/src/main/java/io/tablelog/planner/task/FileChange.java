@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tablelog.core.file.DataFile;
 import java.io.Serializable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,5 +41,19 @@ public record FileChange(
 
   public DataFile getFile() {
     return after != null ? after : requireNonNull(before);
+  }
+
+  /**
+   * An upgrade or a restore can give the rows of a path other ids, on which the actions and the
+   * outputs depend. Returns a removal and an addition for such a change, and otherwise this change.
+   */
+  public Stream<FileChange> splitIfRenumbered() {
+    return before == null
+            || after == null
+            || before.getAttributes().firstRowId().equals(after.getAttributes().firstRowId())
+        ? Stream.of(this)
+        : Stream.of(
+            new FileChange(before, null, actions, 0),
+            new FileChange(null, after, FileActions.NONE, 0));
   }
 }

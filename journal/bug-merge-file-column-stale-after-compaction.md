@@ -1,0 +1,7 @@
+# `SET c = _file` stored a file that compaction had removed
+
+- **Found by:** Model-made directed tests of `9b1592aa`.
+- **Symptom:** After a concurrent compaction, the update committed the row's former `_file`, `_pos` or `input_file_name()`.
+- **Cause:** A bare hidden column was left out of the precomputing query, and `ReadSet` did not know the functions, so the statement ignored the compaction.
+- **Fix:** Both make the statement depend on the file layout, so it runs again.
+- **Test:** `RowChangeTest.assignsTheRowAddressOfTheVersionBeforeItsCommit`.

@@ -1,0 +1,102 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.CommitConflictException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Statements of the form FROM source INSERT ... INSERT ... */
+class MultiInsertTest extends SparkFixture {
+  @BeforeEach
+  void createTable() {
+    runSql("CREATE TABLE t PARTITIONED BY (p) AS SELECT id, id AS p FROM range(3)");
+  }
+
+  private void assertIds(String... expected) {
+    assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder(expected);
+  }
+
+  @Test
+  void commitsEachBranchUnderItsOwnBatchId() {
+    String statement =
+        """
+        FROM range(1)
+        INSERT INTO t WITH ('writer-id' = 'job', 'batch-number' = '1') SELECT 11, 1
+        INSERT INTO t WITH ('writer-id' = 'job', 'batch-number' = '2') SELECT 12, 2
+        """;
+    runSql(statement, statement);
+    assertIds("0", "1", "2", "11", "12");
+  }
+
+  @Test
+  void overwritesThePartitionOfEachBranch() {
+    runSql(
+        """
+        FROM range(1)
+        INSERT OVERWRITE t PARTITION (p = 1) SELECT 11 INSERT OVERWRITE t PARTITION (p = 2) SELECT 12
+        """);
+    assertIds("0", "11", "12");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH ('writer-id' = 'job', 'batch-number' = '1') | unused.writerId | unused.batchNumber
+          '' | spark.tablelog.writerId | spark.tablelog.batchNumber
+          '' | spark.databricks.delta.write.txnAppId | spark.databricks.delta.write.txnVersion
+          """)
+  void refusesBranchesThatShareABatchId(String options, String writerKey, String numberKey) {
+    runSql("SET " + writerKey + "=job", "SET " + numberKey + "=1");
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "FROM range(1) INSERT INTO t %1$s SELECT 11, 1 INSERT INTO t %1$s SELECT 12, 2"
+                        .formatted(options)))
+        .hasMessageContaining("its own");
+    assertIds("0", "1", "2");
+  }
+
+  @Test
+  void refusesAnInvalidBranchBeforeTheFirstCommit() {
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    """
+                    FROM range(1) INSERT INTO t SELECT 11, 1
+                    INSERT INTO t WITH ('replaceWhere' = 'p = 2') SELECT 12, 2
+                    """))
+        .hasMessageContaining("requires the save mode overwrite");
+    assertIds("0", "1", "2");
+  }
+
+  @Test
+  void readsOneVersionOfTheTargetInAllBranches() {
+    runSql(
+        """
+        FROM t INSERT INTO t SELECT id + 10, p WHERE p = 1
+        INSERT OVERWRITE t PARTITION (p = 2) SELECT id + 20 INSERT INTO t SELECT count(*) + 30, 0
+        """);
+    assertIds("0", "1", "11", "20", "21", "22", "33");
+  }
+
+  @Test
+  void refusesABranchWhoseReadAnotherWriterChanged() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 2)"));
+    runSql("CREATE TABLE other (id BIGINT)");
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    """
+                    FROM t INSERT INTO t SELECT id + 10, p WHERE p = 2
+                    INSERT INTO other SELECT run_hook(id) INSERT INTO t SELECT id + 20, p WHERE p = 2
+                    """))
+        .isInstanceOf(CommitConflictException.class);
+    assertIds("0", "1", "2", "12", "5");
+  }
+}
