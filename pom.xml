@@ -148,6 +148,11 @@
         <version>2.0.3</version>
       </dependency>
       <dependency>
+        <groupId>org.brotli</groupId>
+        <artifactId>dec</artifactId>
+        <version>0.1.2</version>
+      </dependency>
+      <dependency>
         <groupId>org.apache.hadoop</groupId>
         <artifactId>hadoop-client-api</artifactId>
         <version>3.5.0</version>
@@ -359,6 +364,10 @@
               <relocation>
                 <pattern>org.apache.commons.codec</pattern>
                 <shadedPattern>io.tablelog.shaded.org.apache.commons.codec</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.brotli</pattern>
+                <shadedPattern>io.tablelog.shaded.org.brotli</shadedPattern>
               </relocation>
               <relocation>
                 <pattern>org.apache.http</pattern>

@@ -92,7 +92,7 @@ class PurgeCommandTest {
     Path imported =
         Files.createDirectories(directory.resolve("lake/owner=PRIVATE")).resolve("0.parquet");
     Files.copy(
-        Path.of(runner.runJson("files", "t", "--version=2").get(0).get("path").asText()), imported);
+        Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"), imported);
     runner.runText(
         "import", "copy", directory.resolve("lake").toString(), "--create", "--no-batch-id");
     runner.runText("delete", "copy", "--where=owner = 'PRIVATE'", "--no-batch-id");

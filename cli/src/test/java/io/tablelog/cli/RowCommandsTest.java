@@ -117,4 +117,43 @@ class RowCommandsTest {
     runner.runFailure(2, "import", "t", directory.resolve("missing").toString());
     assertThat(runner.runJson("query", "FROM t")).isEmpty();
   }
+
+  @Test
+  void removesQuotesFromNewColumnNameAndPropertyKey() {
+    runner.runText(
+        "alter",
+        "t",
+        "--rename-column",
+        "id=\"user \"\"id\"\"\"",
+        "--rename-column",
+        "tag=a.b c",
+        "--set-property",
+        "\"k=1\"=v");
+    assertThat(
+            runner.runText(
+                "alter",
+                "t",
+                "--rename-column",
+                "\"user \"\"id\"\"\"=`x`",
+                "--rename-column",
+                "\"a.b c\"=y"))
+        .contains("x bigint, y string");
+    assertThat(runner.runJson("describe", "t").findValuesAsText("k=1")).containsExactly("v");
+  }
+
+  @Test
+  void advisesRestoreForUndoneImport() throws IOException {
+    Path lake = Files.createDirectory(directory.resolve("lake"));
+    Files.copy(
+        Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
+        lake.resolve("0.parquet"));
+    runner.runText("create", "u", "--schema", "v timestamp");
+    runner.runText("import", "u", lake.toString());
+    runner.runText("restore", "u", "--version=1");
+    assertThat(runner.runCommand("import", "u", lake.toString()).errorOutput())
+        .contains("restore version 2")
+        .doesNotContain("--batch");
+    runner.runText("restore", "u", "--version=2");
+    assertThat(runner.runJson("query", "FROM u")).hasSize(1);
+  }
 }

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.parquet.format.ParquetFooter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,7 +25,16 @@ import java.util.List;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.JsonType;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
@@ -352,5 +364,103 @@ class ForeignFileTest extends WarehouseTest {
     editFile(path, (metadata, body) -> Iterables.getLast(metadata.getSchema()).setName("A"));
     Table table = createTable("a int, a_1 int, s struct<a int, a_1 int>");
     assertThatThrownBy(() -> appendFile(table, path)).hasMessageContaining("A' occurs twice");
+  }
+
+  /** Commits a file that an earlier release accepted, without the checks of an import job. */
+  private static void commitUnchecked(Table table, Path path) {
+    DataFile file =
+        ParquetFooter.readFile(path)
+            .describeFile(table.getDefinition(), false)
+            .setPath(path.toString())
+            .build();
+    table.importFiles(path.getParent().toString(), List.of(file));
+  }
+
+  @Test
+  void changesAndCompactsRowsOfCommittedBrotliFile() throws Exception {
+    Table table = createTable("id bigint");
+    commitUnchecked(
+        table, writeParquet("lake/0.parquet", "FROM range(3) r(id)", "COMPRESSION brotli"));
+    engine.deleteRows(table, "id = 1").commitWithoutBatchId();
+    engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+    assertThat(listFiles(table)).allMatch(DataFile::hasFieldIds);
+    assertThat(readTable()).containsExactly("0", "2");
+  }
+
+  @Test
+  void refusesVariantColumn() throws Exception {
+    writeParquet("lake/0.parquet", "SELECT {a: 1}::VARIANT AS v");
+    assertImportIsRefused(createInferredTable(), "column 'v'", "VARIANT");
+  }
+
+  @Test
+  void readsCommittedVariantColumnAsItsStruct() throws Exception {
+    Path path = writeParquet("lake/0.parquet", "SELECT {a: 1}::VARIANT AS v");
+    Table table = createInferredTable();
+    commitUnchecked(table, path);
+    List<String> rows = readTable();
+    engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+    assertThat(rows).hasSize(1).isEqualTo(readTable());
+  }
+
+  @Test
+  void readsInvalidTextOfJsonColumn() throws Exception {
+    editFile(
+        writeParquet("lake/0.parquet", "SELECT '{' AS v"),
+        (metadata, body) ->
+            metadata
+                .getSchema()
+                .get(1)
+                .setConverted_type(ConvertedType.JSON)
+                .setLogicalType(LogicalType.JSON(new JsonType())));
+    importLake(createInferredTable());
+    assertThat(readTable()).containsExactly("{");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{\"version\":\"1.0.0\",\"primary_column\":\"v\",\"columns\":{\"v\":{\"encoding\":\"WKB\",\"geometry_types\":[]}}}"
+      })
+  void readsStoredBytesOfGeoParquet(String geoMetadata) throws Exception {
+    String bigEndianPoint = "00000000013FF00000000000004000000000000000";
+    Path path = writeParquet("lake/0.parquet", "SELECT unhex('" + bigEndianPoint + "') AS v");
+    editFile(
+        path,
+        (metadata, body) ->
+            metadata.addToKey_value_metadata(new KeyValue("geo").setValue(geoMetadata)));
+    Table table = createInferredTable();
+    importLake(table);
+    assertThat(queryRows("SELECT hex(v) FROM t")).containsExactly(List.of(bigEndianPoint));
+    engine.overwriteRows(table, RowSource.ofFiles(List.of(path)), "true").commitWithoutBatchId();
+    assertThat(queryRows("SELECT hex(v) FROM t")).containsExactly(List.of(bigEndianPoint));
+  }
+
+  @Test
+  void importsChunkWithEmptyPage() throws Exception {
+    Path path =
+        writeParquet(
+            "lake/0.parquet",
+            "SELECT 'a' AS v",
+            "COMPRESSION uncompressed",
+            "DICTIONARY_SIZE_LIMIT 0");
+    editFile(
+        path,
+        (metadata, body) -> {
+          ColumnMetaData chunk = getFirstChunk(metadata.setCreated_by("other")).getMeta_data();
+          byte[] original = body.toByteArray();
+          DataPageHeader empty = new DataPageHeader(0, Encoding.PLAIN, Encoding.RLE, Encoding.RLE);
+          Util.writePageHeader(
+              new PageHeader(PageType.DATA_PAGE, 4, 4).setData_page_header(empty), body);
+          body.write(new byte[4]);
+          body.write(
+              original, (int) chunk.getData_page_offset(), (int) chunk.getTotal_compressed_size());
+          chunk
+              .setData_page_offset(original.length)
+              .setTotal_compressed_size(body.size() - original.length);
+        });
+    importLake(createInferredTable());
+    assertThat(readTable()).containsExactly("a");
   }
 }

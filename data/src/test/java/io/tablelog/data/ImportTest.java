@@ -18,8 +18,10 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,5 +289,83 @@ class ImportTest extends WarehouseTest {
     assertThatThrownBy(() -> engine.createTableForImport(catalog, "t", getLocation()))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("city=", "encoding");
+  }
+
+  @Test
+  void skipsUnfinishedHadoopCopy() throws Exception {
+    writeParquet("lake/0.parquet", "SELECT 1 AS id");
+    writeParquet("lake/0.parquet._COPYING_", "SELECT 1 AS id");
+    engine.createTableForImport(catalog, "t", getLocation()).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1");
+  }
+
+  @Test
+  void importsSingleFileWithDeltaNameOnlyBesideSuccessMarker() throws Exception {
+    writeParquet(
+        "lake/part-00000-9c12d441-03fe-4693-9a96-a0705ddf69c1.c000.snappy.parquet",
+        "SELECT 1 AS id");
+    Job job = engine.importFiles(createTable("id int"), getLocation());
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContainingAll("Delta", "_SUCCESS");
+    writeFile("lake/_SUCCESS", "");
+    assertThat(job.commitWithoutBatchId().added().rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesDirectoryWithReusedColumnName() throws Exception {
+    writeParquet("lake/day=5/0.parquet", "SELECT 1 AS id");
+    Table table = createTable("id int, day int", "day");
+    table.alterTable(
+        SchemaChange.renameColumn("day", "load_day"),
+        SchemaChange.addColumn("day", PrimitiveType.INT));
+    Job job = engine.importFiles(table, getLocation());
+    assertThatThrownBy(job::commitWithoutBatchId).hasMessageContaining("'day' is ambiguous");
+    table.alterTable(SchemaChange.dropColumn("day"));
+    job.commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1|5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCopyOfTablelogFile(boolean overwrites) throws Exception {
+    Table table = createTable("id int");
+    (overwrites
+            ? engine.overwriteRows(table, createSource(List.of(1)), "true")
+            : engine.appendRows(table, createSource(List.of(1))))
+        .commitWithoutBatchId();
+    Files.copy(
+        directory.resolve("warehouse/t/" + listFiles(table).get(0).getPath()),
+        Files.createDirectory(directory.resolve("lake")).resolve("0.parquet"));
+    assertThatThrownBy(() -> engine.createTableForImport(catalog, "copy", getLocation()))
+        .hasMessageContaining("a Tablelog table");
+  }
+
+  @Test
+  void refusesReservedFieldId() throws Exception {
+    writeParquet(
+        "lake/0.parquet",
+        "SELECT 1 AS id, 2::BIGINT AS _row_id",
+        "FIELD_IDS {id: 1, _row_id: 2147483540}");
+    assertThatThrownBy(() -> engine.createTableForImport(catalog, "t", getLocation()))
+        .hasMessageContainingAll("_row_id", "reserved");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+10000-01-01", "0000-01-01", "-0001-01-01", "-10000-01-01"})
+  void readsPartitionsOfExtremeYears(LocalDate date) throws Exception {
+    writeParquet("lake/d=%1$s/z=%1$s/n=%1$s/0.parquet".formatted(date), "SELECT 1 AS id");
+    Table table = createTable("id int, d date, z timestamp, n timestamp_ntz", "d", "z", "n");
+    engine.importFiles(table, getLocation()).commitWithoutBatchId();
+    assertThat(queryRows("SELECT epoch_us(d), epoch_us(z), epoch_us(n) FROM t").get(0))
+        .containsOnly(TimeUnit.DAYS.toMicros(date.toEpochDay()));
+  }
+
+  @Test
+  void readsFileWithBackslashAndWildcardInName() throws Exception {
+    writeParquet("lake/a\\b[1].parquet", "SELECT unnest([1, 3]) AS id");
+    writeParquet("lake/a/b[1].parquet", "SELECT 2 AS id");
+    Table table = createTable("id int");
+    engine.importFiles(table, getLocation()).commitWithoutBatchId();
+    engine.deleteRows(table, "id + 0 = 3").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1", "2");
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,7 +18,9 @@ import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -214,5 +217,55 @@ class InputRowsTest extends WarehouseTest {
     job.commitWithoutBatchId();
     table.alterTable(SchemaChange.dropColumn("a"), SchemaChange.addColumn("c", PrimitiveType.INT));
     assertThatThrownBy(job::commitWithoutBatchId).hasMessageContaining("no column 'a'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int", "double", "decimal(5, 2)", "boolean", "timestamp"})
+  void readsBlankStringAsNullOnlyFromCsv(String type) throws Exception {
+    Table table = createTable("id int, v " + type);
+    for (Path path :
+        List.of(
+            writeFile("a.jsonl", "{\"v\":\"\"}"),
+            writeFile("b.jsonl", "{\"v\":\" \"}"),
+            writeParquet("a.parquet", "SELECT '' AS v"))) {
+      assertThatThrownBy(() -> appendFile(table, path))
+          .hasMessageContainingAll("row 1", "column 'v'");
+    }
+    appendFile(table, writeFile("a.csv", "\"id\",\"v\"\n\"1\",\"\"\n"));
+    assertThat(readTable()).containsExactly("1|NULL");
+  }
+
+  @Test
+  void refusesTsvWhoseQuotesMayBeLiteral() throws IOException {
+    Table table = createTable("id int, tag string, note string");
+    String lines = "1\t\"big\tp\r\n2\tmid\tq\r\n3\tTV 55\"\tr\r\n";
+    Path ambiguous = writeFile("a.tsv", "id\ttag\tnote\n" + lines);
+    assertThatThrownBy(() -> appendFile(table, ambiguous))
+        .hasMessageContainingAll("line 2", "ambiguous");
+
+    assertThat(
+            appendFile(table, writeFile("b.tsv", "\"id\"\ttag\tnote\n" + lines)).added().rowCount())
+        .isEqualTo(1);
+    Path spreadsheet = writeFile("c.tsv", "id\ttag\tnote\n" + lines + "4\tx\t\"two\nlines\"\n");
+    assertThat(appendFile(table, spreadsheet).added().rowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsSkippedRowsOfEmptyFields() throws IOException {
+    Table table = createTable("id int, tag string");
+    PrintStream original = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      appendFile(table, writeFile("a.csv", "id,tag\n1,a\n,\n\n,\n"));
+      appendFile(table, writeFile("b.csv", "id\r\n2\r\n\r\n3\r\n"));
+      appendFile(table, writeFile("c.csv", "id,tag\n4,\n\n"));
+    } finally {
+      System.setErr(original);
+    }
+    assertThat(log.toString(UTF_8))
+        .contains("a.csv: skipped 2 ", "b.csv: skipped 1 ")
+        .doesNotContain("c.csv");
+    assertThat(readTable()).hasSize(4);
   }
 }

@@ -1,10 +1,12 @@
 package io.tablelog.data;
 
+import static io.tablelog.data.engine.Sql.quoteText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,5 +76,32 @@ class NumberConversionTest extends WarehouseTest {
     assertThat(readTable())
         .containsExactly("1073741824|1099511627776|1152921504606846976|4294967296|0.10");
     assertThat(table.getSnapshot().scanFiles(Predicates.equal("c", 0x1p60))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          f NOT IN (SELECT f FROM $file) | f NOT IN (SELECT f::FLOAT FROM $file)
+          (id, f) NOT IN (FROM $file) | (id, f) NOT IN (SELECT id, f::FLOAT FROM $file)
+          code = 7 | code = '7'
+          code IN (7, 8) | code IN ('7', '8')
+          '1.4' = id | '2' = id
+          id BETWEEN '1.4' AND 2 | id BETWEEN 1.4 AND '2.0'
+          amount = '1.254' | amount = '2.500'
+          """)
+  void refusesComparisonThatWouldRoundItsOperand(String lossyCondition, String exactCondition)
+      throws IOException {
+    Table table = createTable("id int, f float, code string, amount decimal(5, 2)");
+    appendRows(table, List.of(1, 0.1f, "7.4", 1.25), List.of(2, 0.2f, "7", 2.5));
+    String file = quoteText(writeFile("keep.csv", "id,f\n1,0.1\n").toString());
+    assertThatThrownBy(
+            engine.deleteRows(table, lossyCondition.replace("$file", file))::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("is compared with");
+    engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1|0.1|7.4|1.25");
   }
 }

@@ -256,4 +256,53 @@ class QueryTest extends WarehouseTest {
                 "SELECT DATE 'infinity', [DATE '-infinity'], TIMESTAMP '-infinity', TIMESTAMPTZ 'infinity'"))
         .containsExactly(List.of("infinity", List.of("-infinity"), "-infinity", "infinity"));
   }
+
+  @Test
+  void evaluatesNoExpressionOnDeletedRow() {
+    Table table = createTable("id int, code string");
+    appendRows(table, List.of(1, "7"), List.of(2, "secret"), List.of(3, "9"), List.of(4, "10"));
+    engine.deleteRows(table, "id = 2").commitWithoutBatchId();
+    assertThat(listFiles(table).get(0).getDeletedRowCount()).isEqualTo(1);
+
+    assertThat(queryRows("SELECT count(*) FROM t WHERE code::INT > 8"))
+        .containsExactly(List.of(2L));
+    assertThat(queryRows("SELECT id FROM t JOIN range(8) r(i) ON code::INT = i AND code::INT > 0"))
+        .containsExactly(List.of(1));
+    assertThat(queryRows("SELECT id FROM t ORDER BY code::INT DESC LIMIT 1"))
+        .containsExactly(List.of(4));
+    engine.deleteRows(table, "code::INT = 9").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("1|7", "4|10");
+  }
+
+  @Test
+  void returnsMemberNamesWithSupplementaryCharacters() {
+    Table table =
+        createTable(
+            "a struct<\"👍\" int, \"👎\" int>, b map<int, list<struct<\"👍\" timestamp, \"👎\" int>>>");
+    List<Object> row =
+        List.of(
+            Map.of("👍", 10, "👎", 3), Map.of(1, List.of(Map.of("👍", Instant.EPOCH, "👎", 3))));
+    appendRows(table, row);
+    assertThat(queryRows("FROM t")).containsExactly(row);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH other AS (FROM t) FROM other | t
+          WITH OTHER AS (FROM t), u AS (FROM other) FROM u UNION FROM (FROM other) | t
+          WITH RECURSIVE other AS (FROM t UNION FROM other) FROM other | t
+          WITH other AS (FROM other) FROM other | other
+          FROM (WITH other AS (FROM t) FROM other) UNION FROM other | other t
+          """)
+  void readsNoTableThatWithClauseShadows(String sql, String expectedNames) {
+    catalog.createTable("other", createTable("id int").getDefinition());
+    try (QueryResult result = engine.runQuery(catalog, sql)) {
+      assertThat(result.getScans())
+          .map(QueryResult.Scan::tableName)
+          .containsExactly(expectedNames.split(" "));
+    }
+  }
 }

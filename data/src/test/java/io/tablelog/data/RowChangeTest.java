@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowChangeTest extends WarehouseTest {
@@ -399,5 +400,25 @@ class RowChangeTest extends WarehouseTest {
     interleaveActions(() -> assertThat(compactor.runPass().removed().rowCount()).isEqualTo(3));
     engine.mergeRows(table, createSource(createRow(1, "a", 9)), KEY).commitWithoutBatchId();
     assertThat(readTable()).containsExactly("100|a|0", "1|a|9", "2|a|0", "3|b|0", "NULL|b|NULL");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          labels IS NULL | 2
+          labels IS NOT NULL | 1
+          amount BETWEEN 3 AND 999999999999 | 1
+          amount BETWEEN -999999999999 AND 3 | 2
+          id IN (1, 9223372036854775808) | 2
+          id NOT IN (-9223372036854775809, 1) | 1
+          id = 1 OR id > 9223372036854775808 | 2
+          """)
+  void deletesByNestedNullOrConstantOutOfRange(String condition, long expectedId) {
+    Table table = createTable("id bigint, labels list<string>, amount decimal(18, 8)");
+    appendRows(table, createRow(1, null, 1), createRow(2, List.of("a"), 5));
+    engine.deleteRows(table, condition).commitWithoutBatchId();
+    assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(expectedId));
   }
 }

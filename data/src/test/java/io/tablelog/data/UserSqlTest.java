@@ -221,4 +221,13 @@ class UserSqlTest extends WarehouseTest {
         .deleteRows(table, "id IN (SELECT id FROM %s)".formatted(quoteText(keys.toString())))
         .commitWithoutBatchId();
   }
+
+  @Test
+  void refusesPseudoColumnOfKeyFile() throws IOException {
+    String file = quoteText(writeFile("keys.csv", "row_id\n1\n").toString());
+    assertThatThrownBy(
+            engine.deleteRows(table, "id NOT IN (SELECT rowid FROM " + file + ")")
+                ::commitWithoutBatchId)
+        .hasMessageContaining("rowid");
+  }
 }

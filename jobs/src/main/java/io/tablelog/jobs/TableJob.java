@@ -3,8 +3,10 @@ package io.tablelog.jobs;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.Schema;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,15 @@ public abstract class TableJob extends Job {
   /** Returns whether {@link #runAttempt} resolves conflicts itself, so that one is final. */
   protected boolean redoesConflicts() {
     return false;
+  }
+
+  /** Returns a check that restarts the job if a field of {@code written} is dropped or replaced. */
+  protected static DefinitionCheck requireFields(Schema written) {
+    return current ->
+        StreamSchemas.findReplacedField(written, current.getSchema())
+            .map(
+                field ->
+                    "Field '%s' was dropped or replaced while the job ran".formatted(field.name()));
   }
 
   protected static JobResult describeDuplicate(Committed duplicate) {

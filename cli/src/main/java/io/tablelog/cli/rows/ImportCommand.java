@@ -54,4 +54,10 @@ public final class ImportCommand extends JobCommand {
   Job createJob(DataEngine engine, Table table) {
     return engine.importFiles(table, location);
   }
+
+  @Override
+  String describeUndoneRemedy(long version) {
+    return "a location is imported only once, so restore version %s, or append its files"
+        .formatted(version);
+  }
 }

@@ -28,6 +28,11 @@ abstract class JobCommand extends EngineCommand {
     return options.requireChoice();
   }
 
+  /** Returns how to get back the effect of the batch of {@code version}, which a restore undid. */
+  String describeUndoneRemedy(long version) {
+    return "pass a new --batch to apply it again";
+  }
+
   @Override
   protected final void validateArguments() {
     var unused = chooseBatch(batchOptions);
@@ -47,7 +52,7 @@ abstract class JobCommand extends EngineCommand {
     if (result.undone()) {
       getConsole()
           .printMessage(
-              "warning: a restore undid this batch; pass a new --batch to apply it again");
+              "warning: a restore undid this batch; " + describeUndoneRemedy(result.version()));
     }
     String removed =
         result.removed().fileCount() == 0 ? "" : ", removed " + formatTotals(result.removed());

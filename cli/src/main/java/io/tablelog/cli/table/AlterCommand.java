@@ -80,7 +80,8 @@ public final class AlterCommand extends TableCommand {
       } else if (droppedColumn != null) {
         return SchemaChange.dropColumn(droppedColumn);
       } else if (renamedColumn != null) {
-        return parsePair(renamedColumn, '=', SchemaChange::renameColumn);
+        return parsePair(
+            renamedColumn, '=', (path, name) -> SchemaChange.renameColumn(path, unquoteName(name)));
       } else if (widenedColumn != null) {
         return parsePair(
             widenedColumn,
@@ -89,9 +90,10 @@ public final class AlterCommand extends TableCommand {
       } else if (nullableColumn != null) {
         return SchemaChange.makeNullable(nullableColumn);
       } else if (property != null) {
-        return parsePair(property, '=', SchemaChange::setProperty);
+        return parsePair(
+            property, '=', (key, value) -> SchemaChange.setProperty(unquoteName(key), value));
       }
-      return SchemaChange.removeProperty(Objects.requireNonNull(removedProperty));
+      return SchemaChange.removeProperty(unquoteName(Objects.requireNonNull(removedProperty)));
     }
   }
 
@@ -128,5 +130,15 @@ public final class AlterCommand extends TableCommand {
     }
     throw new IllegalArgumentException(
         "Expected two parts separated by '%s', but got '%s'".formatted(separator, text));
+  }
+
+  /** Removes the quotes of a name that has them. Any other text is the name itself. */
+  private static String unquoteName(String text) {
+    if (!text.startsWith("\"") && !text.startsWith("`")) {
+      return text;
+    }
+    List<String> path = SchemaChange.parsePath(text);
+    checkArgument(path.size() == 1, "Expected one name, but got the path %s", text);
+    return path.get(0);
   }
 }

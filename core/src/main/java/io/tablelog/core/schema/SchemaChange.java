@@ -40,7 +40,8 @@ public sealed interface SchemaChange extends Serializable {
     return new SetProperty(key, null);
   }
 
-  private static List<String> parsePath(String path) {
+  /** Returns the unquoted names of a path in text form. */
+  static List<String> parsePath(String path) {
     return List.copyOf(new SchemaParser(path).parseCompletePath());
   }
 

@@ -24,7 +24,9 @@ final class SchemaEditor {
       return editSiblings(
           schema,
           drop.path(),
-          siblings -> siblings.remove(getIndex(siblings, getLastName(drop.path()))));
+          siblings ->
+              checkOutsideMapKeys(
+                  schema, siblings.remove(getIndex(siblings, getLastName(drop.path())))));
     }
     if (change instanceof SchemaChange.RenameColumn rename) {
       return editField(schema, rename.path(), field -> field.withName(rename.newName()));
@@ -37,6 +39,18 @@ final class SchemaEditor {
         schema,
         ((SchemaChange.MakeNullable) change).path(),
         field -> new Field(field.id(), field.name(), field.type(), true));
+  }
+
+  private static void checkOutsideMapKeys(Schema schema, Field dropped) {
+    for (int id = dropped.id();
+        schema.getParentId(id) != Schema.ROOT_ID;
+        id = schema.getParentId(id)) {
+      checkArgument(
+          !(schema.getField(schema.getParentId(id)).type() instanceof MapType map
+              && map.key().id() == id),
+          "Cannot drop field '%s' of a map key, because stored keys could become equal",
+          dropped.name());
+    }
   }
 
   private static Schema editField(Schema schema, List<String> path, UnaryOperator<Field> editor) {

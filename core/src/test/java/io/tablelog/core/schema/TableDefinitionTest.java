@@ -105,4 +105,22 @@ class TableDefinitionTest {
           .isThrownBy(() -> definition.applyChanges(change));
     }
   }
+
+  @Test
+  void refusesToDropFieldInsideMapKey() {
+    TableDefinition maps =
+        TableDefinition.parseText(
+            "m map<struct<a int, n struct<b int, c int>>, struct<a int, b int>>, key struct<a int, b int>");
+    for (String path : List.of("m.key.a", "m.key.n", "m.key.n.b")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> maps.applyChanges(SchemaChange.dropColumn(path)))
+          .withMessageContaining("map key");
+    }
+    assertThat(
+            maps.applyChanges(
+                SchemaChange.dropColumn("m.value.a"),
+                SchemaChange.dropColumn("key.a"),
+                SchemaChange.dropColumn("m")))
+        .hasToString("(key struct<b int>)");
+  }
 }

@@ -48,6 +48,7 @@ import org.roaringbitmap.RoaringBitmap;
 @SuppressWarnings("serial")
 final class ConditionalChange extends LocalStatement {
   private static final String FILE_NUMBER = "__tablelog_file";
+  private static final String TARGET_VIEW = "__tablelog_target";
 
   /** Holds a selected row's file number in its high half, and its position in the low half. */
   private static final Field ADDRESS = RowLineage.ROW_ID.withName("__tablelog_address");
@@ -77,7 +78,7 @@ final class ConditionalChange extends LocalStatement {
     super(session, table, write.getDefinition());
     Schema schema = definition.getSchema();
     session.freezeClock();
-    condition = Condition.parseText(session, schema, conditionText);
+    condition = Condition.parseChangeCondition(session, schema, conditionText);
     Assignments parsed = Assignments.parseTexts(session, schema, assignmentTexts);
     assignments = parsed.expressions();
     scope =
@@ -160,10 +161,11 @@ final class ConditionalChange extends LocalStatement {
       String rows =
           local.selectRowsWithPositions(
               files, Map.of(FILE_NUMBER, file -> requireNonNull(fileNumbers.get(file))));
+      LocalFiles.createView(session, TARGET_VIEW, rows, files);
       return QueryFile.writeFile(
           this,
-          "SELECT %s FROM (%s) WHERE %s ORDER BY 1"
-              .formatted(String.join(", ", columns), rows, condition.sql()),
+          "SELECT %s FROM %s WHERE %s ORDER BY 1"
+              .formatted(String.join(", ", columns), TARGET_VIEW, condition.sql()),
           fields);
     }
   }

@@ -8,6 +8,7 @@ import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.batch.BinaryVector;
+import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
@@ -30,7 +31,7 @@ final class PredicateFilter {
   }
 
   private interface ValueFilter {
-    boolean acceptsValue(ScalarVector values, int row);
+    boolean acceptsValue(ColumnVector values, int row);
   }
 
   PredicateFilter(Schema schema, BoundPredicate predicate) {
@@ -53,7 +54,7 @@ final class PredicateFilter {
       int columnIndex = Iterables.indexOf(columns, column -> column.id() == leaf.fieldId());
       ValueFilter valueFilter = compileLeaf(leaf, columns.get(columnIndex).type());
       return batch -> {
-        ScalarVector values = (ScalarVector) batch.getColumn(columnIndex);
+        ColumnVector values = batch.getColumn(columnIndex);
         BitSet rows = new BitSet();
         for (int row = 0; row < batch.getRowCount(); row++) {
           if (valueFilter.acceptsValue(values, row)) {
@@ -81,15 +82,32 @@ final class PredicateFilter {
       return (values, row) -> values.isNull(row) != isNull.negated();
     }
     if (leaf instanceof BoundPredicate.In in) {
-      ScalarVector constants = createConstants(type, in.values());
+      ScalarVector constants =
+          createConstants(
+              type, in.values().stream().filter(value -> fitsVector(type, value)).toList());
       return (values, row) ->
-          !values.isNull(row) && containsValue(constants, values, row) != in.negated();
+          !values.isNull(row)
+              && containsValue(constants, (ScalarVector) values, row) != in.negated();
     }
     BoundPredicate.Comparison comparison = (BoundPredicate.Comparison) leaf;
+    if (!fitsVector(type, comparison.value())) {
+      boolean acceptsAll =
+          comparison.operator().acceptsComparison(-comparison.value().toBigInteger().signum());
+      return (values, row) -> acceptsAll && !values.isNull(row);
+    }
     ScalarVector constant = createConstants(type, List.of(comparison.value()));
     return (values, row) ->
         !values.isNull(row)
-            && comparison.operator().acceptsComparison(values.compareValues(row, constant, 0));
+            && comparison
+                .operator()
+                .acceptsComparison(((ScalarVector) values).compareValues(row, constant, 0));
+  }
+
+  /** A predicate's constant may exceed the 64 bits in which a vector holds a number. */
+  private static boolean fitsVector(Type type, Value value) {
+    return type.isFloatingPoint()
+        || !(ScalarVector.createVector(type) instanceof LongVector)
+        || value.toBigInteger().bitLength() < Long.SIZE;
   }
 
   private static boolean containsValue(ScalarVector sorted, ScalarVector values, int row) {

@@ -15,9 +15,12 @@ record QueryFile(Path path, TargetFile file) {
   static QueryFile writeFile(LocalStatement statement, String query, List<Field> fields) {
     Path path = statement.session.createDirectory().resolve("rows.parquet");
     String copy =
-        "COPY (%s) TO %s (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0, RETURN_STATS, FIELD_IDS {%s})"
+        "COPY (%s) TO %s (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0, RETURN_STATS, FIELD_IDS {%s}, %s)"
             .formatted(
-                query, Sql.quoteText(path.toString()), DataFileWriter.formatFieldIds(fields));
+                query,
+                Sql.quoteText(path.toString()),
+                DataFileWriter.formatFieldIds(fields),
+                DataFileWriter.PAGE_SIZE_OPTIONS);
     DataFile file =
         statement
             .session

@@ -91,6 +91,8 @@ public final class Database implements AutoCloseable {
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET TimeZone = 'UTC'; SET Calendar = 'gregorian'");
+      // The conversion to a geometry and back changes the bytes of a binary column.
+      statement.execute("SET enable_geoparquet_conversion = false");
       return connection;
     } catch (SQLException e) {
       connection.close();

@@ -45,9 +45,11 @@ public final class Scalars {
     if (type == PrimitiveType.BINARY) {
       return HexFormat.of().withPrefix("\\x").formatHex(value.toBytes());
     }
-    if (type == PrimitiveType.TIMESTAMP_NTZ) {
-      return ((LocalDateTime) value.toObject(type)).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME);
-    }
-    return value.formatAs(type);
+    String text =
+        type == PrimitiveType.TIMESTAMP_NTZ
+            ? ((LocalDateTime) value.toObject(type)).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            : value.formatAs(type);
+    // ISO 8601 gives a year after 9999 a plus sign, which DuckDB does not read.
+    return type != PrimitiveType.STRING && text.startsWith("+") ? text.substring(1) : text;
   }
 }

@@ -16,11 +16,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Writes names, text and types in DuckDB's syntax. */
 public final class Sql {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
   private Sql() {}
 
   /**
@@ -47,15 +50,18 @@ public final class Sql {
     return "[" + joinItems(paths, Sql::formatPath) + "]";
   }
 
+  /** In a pattern, DuckDB takes a backslash for a directory separator on every platform. */
+  public static boolean canFormatPath(Path path) {
+    String text = path.toAbsolutePath().toString().replace(File.separatorChar, '/');
+    return text.indexOf('\\') < 0 || !WILDCARD.matcher(text).find();
+  }
+
   private static String formatPath(Path path) {
-    String text = path.toAbsolutePath().toString();
-    String escaped = text.replaceAll("[*?\\[]", "[$0]");
-    // In a pattern, DuckDB takes a backslash for a directory separator on every platform.
     checkArgument(
-        escaped.equals(text) || text.replace(File.separatorChar, '/').indexOf('\\') < 0,
+        canFormatPath(path),
         "The path %s has both a backslash and one of '*', '?' and '['; rename the file",
-        text);
-    return quoteText(escaped);
+        path);
+    return quoteText(WILDCARD.matcher(path.toAbsolutePath().toString()).replaceAll("[$0]"));
   }
 
   public static <T> String joinItems(Collection<T> items, Function<T, String> formatter) {

@@ -15,6 +15,8 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.format.FileRules;
+import io.tablelog.parquet.format.PageChecksums;
+import io.tablelog.parquet.format.WriterProfile;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
@@ -28,6 +30,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Has DuckDB write query results as data files of one commit, and uploads them. */
 public final class DataFileWriter {
+  /** Bounds the heap of a reader, which holds a whole page of each column. */
+  public static final String PAGE_SIZE_OPTIONS =
+      "DATA_PAGE_SIZE_LIMIT 1048576, STRING_DICTIONARY_PAGE_SIZE_LIMIT 1048576";
+
   private static final String PARTITION_PREFIX = "__tablelog_partition_";
   private static final int UPLOAD_CONCURRENCY = 32;
 
@@ -84,7 +90,8 @@ public final class DataFileWriter {
     }
     return """
         COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, COMPRESSION zstd, RETURN_STATS,
-          FIELD_IDS {%s}, FILE_SIZE_BYTES %s, FILENAME_PATTERN '{uuid}'%s)
+          FIELD_IDS {%s}, FILE_SIZE_BYTES %s, FILENAME_PATTERN '{uuid}', %s,
+          WRITE_BLOOM_FILTER false, KV_METADATA {%s: 'true'}%s)
         """
         .formatted(
             String.join(", ", columns),
@@ -92,6 +99,8 @@ public final class DataFileWriter {
             quoteText(output.toString()),
             formatFieldIds(definition.getSchema().getFields()),
             WriterOptions.DEFAULT.targetByteCount(),
+            PAGE_SIZE_OPTIONS,
+            quoteText(WriterProfile.TABLELOG_PROPERTY),
             keys.isEmpty()
                 ? ""
                 : ", PARTITION_BY (" + String.join(", ", keys) + "), HIVE_FILE_PATTERN false");
@@ -119,6 +128,7 @@ public final class DataFileWriter {
         written,
         UPLOAD_CONCURRENCY,
         local -> {
+          PageChecksums.addChecksums(local.path());
           DataFile file =
               FileRules.checkWrittenFile(local.path())
                   .describeFile(definition)

@@ -4,6 +4,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Range;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.data.engine.Sql;
 import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.format.ParquetField;
@@ -17,10 +18,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -35,12 +40,18 @@ record LocalFile(Path path, Layout layout, List<Range<Long>> positionRanges) {
 
   private static final Interner<Layout> LAYOUTS = Interners.newWeakInterner();
 
-  /** Checks the local {@code file} at {@code path}. */
-  static LocalFile openInPlace(DataFile file, Path path, ScanScope scope) {
+  /** Checks the local {@code file} at {@code path}. Returns empty if DuckDB would misread it. */
+  static Optional<LocalFile> openInPlace(DataFile file, Path path, ScanScope scope) {
     ParquetFooter footer = ParquetFooter.readFile(path);
     footer.checkRowCount(file);
-    return describeFile(
-        file, path, footer, scope, List.of(Range.closedOpen(0L, footer.getRowCount())));
+    if (!Sql.canFormatPath(path)
+        || footer.getMetadata().getSchema().stream()
+            .anyMatch(LocalFile::hasInterpretedAnnotation)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        describeFile(
+            file, path, footer, scope, List.of(Range.closedOpen(0L, footer.getRowCount()))));
   }
 
   static LocalFile downloadFile(OpenedFile source, Path target, ScanScope scope)
@@ -52,7 +63,7 @@ record LocalFile(Path path, Layout layout, List<Range<Long>> positionRanges) {
     long position = 0;
     for (RowGroup group : footer.getMetadata().getRow_groups()) {
       if (filter.mayMatch(group)) {
-        groups.add(removeIndexOffsets(group));
+        groups.add(ParquetFooter.removeIndexOffsets(group));
         positionRanges.add(Range.closedOpen(position, position + group.getNum_rows()));
       }
       position += group.getNum_rows();
@@ -69,25 +80,27 @@ record LocalFile(Path path, Layout layout, List<Range<Long>> positionRanges) {
           .copyRanges(
               selected.listChunkRanges(scope.findColumnIndexes(source.file(), footer)), channel);
       channel.position(footer.getByteCount());
-      Channels.newOutputStream(channel).write(ParquetFooter.encodeFooter(selected.getMetadata()));
+      FileMetaData metadata = selected.getMetadata().deepCopy();
+      metadata.getSchema().replaceAll(LocalFile::replaceInterpretedAnnotation);
+      Channels.newOutputStream(channel).write(ParquetFooter.encodeFooter(metadata));
     }
     return describeFile(source.file(), target, selected, scope, positionRanges);
   }
 
-  /**
-   * Returns a copy without references to Bloom filters and page indexes, which are not downloaded.
-   */
-  private static RowGroup removeIndexOffsets(RowGroup group) {
-    RowGroup copy = group.deepCopy();
-    for (ColumnChunk chunk : copy.getColumns()) {
-      chunk.unsetColumn_index_offset();
-      chunk.unsetColumn_index_length();
-      chunk.unsetOffset_index_offset();
-      chunk.unsetOffset_index_length();
-      chunk.getMeta_data().unsetBloom_filter_offset();
-      chunk.getMeta_data().unsetBloom_filter_length();
-    }
-    return copy;
+  /** DuckDB would parse such a field, whose type in the table is a plain string or struct. */
+  private static boolean hasInterpretedAnnotation(SchemaElement element) {
+    LogicalType logical = element.getLogicalType();
+    return element.getConverted_type() == ConvertedType.JSON
+        || (logical != null && (logical.isSetJSON() || logical.isSetVARIANT()));
+  }
+
+  private static SchemaElement replaceInterpretedAnnotation(SchemaElement element) {
+    return hasInterpretedAnnotation(element)
+        ? element
+            .deepCopy()
+            .setLogicalType(null)
+            .setConverted_type(element.isSetType() ? ConvertedType.UTF8 : null)
+        : element;
   }
 
   /** Passes the local row number of each of {@code positions} that this file has. */

@@ -84,8 +84,10 @@ public final class LocalFiles implements AutoCloseable {
 
   private LocalFile openFile(DataFile file, Optional<Path> localPath, Path downloadPath) {
     try {
-      return localPath.isPresent()
-          ? LocalFile.openInPlace(file, localPath.get(), scope)
+      Optional<LocalFile> inPlace =
+          localPath.flatMap(path -> LocalFile.openInPlace(file, path, scope));
+      return inPlace.isPresent()
+          ? inPlace.get()
           : LocalFile.downloadFile(
               Transfers.awaitResult(reader.readFooter(file)), downloadPath, scope);
     } catch (IOException e) {
@@ -112,6 +114,17 @@ public final class LocalFiles implements AutoCloseable {
         scope.predicate().equals(BoundPredicate.ALWAYS_TRUE),
         "Skipped row groups would change the positions");
     return unionScans(files, extraColumns, true);
+  }
+
+  /**
+   * Defines a view of {@code rows}, a query of this class for {@code files}. A user's SQL must read
+   * the view, or DuckDB would evaluate its filters on deleted rows, where they can fail.
+   */
+  public static void createView(Session session, String name, String rows, List<DataFile> files) {
+    boolean hasDeletedRows = files.stream().anyMatch(file -> file.getDeletedRowCount() > 0);
+    session.executeSql(
+        "CREATE OR REPLACE TEMP %s VIEW %s AS %s"
+            .formatted(hasDeletedRows ? "SECURE" : "", quoteName(name), rows));
   }
 
   private String unionScans(

@@ -23,8 +23,8 @@ record CsvDialect(String delimiter, boolean padded) {
       implements RecordPipeline.TextRecord {}
 
   /**
-   * Returns the non-empty records of {@code text}, which {@code precedingLineCount} lines precede
-   * in its file.
+   * Returns the records of {@code text}, which {@code precedingLineCount} lines precede in its
+   * file.
    */
   Iterator<CsvRecord> readRecords(Reader text, long precedingLineCount) {
     RecordHandler handler = new RecordHandler(padded, precedingLineCount);
@@ -32,6 +32,7 @@ record CsvDialect(String delimiter, boolean padded) {
         CsvReader.builder()
             .fieldSeparator(delimiter)
             .trimWhitespacesAroundQuotes(padded)
+            .skipEmptyLines(false)
             .allowUnclosedQuote(false)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -13,11 +13,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A CSV file with a header. The field of a nested column holds JSON. */
 record CsvInput(Path path, Schema schema, InputOptions options) implements Input.Rows {
+  private static final Logger LOG = LoggerFactory.getLogger(CsvInput.class);
+
   static CsvInput openAsStrings(Path path) {
     InputOptions options = InputOptions.DEFAULT;
     CsvHeader header =
@@ -57,10 +62,22 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
             schema,
             (type, field) -> fields.parseText(type, (String) field),
             new JsonValues(options));
+    QuoteAmbiguity quotes = new QuoteAmbiguity(header);
+    AtomicLong skippedRowCount = new AtomicLong();
     Iterator<CsvRecord> records =
         Iterators.filter(
             header.dialect().readRecords(text, header.lineNumber()),
-            record -> !isBlank(record, header));
+            record -> {
+              if (!isBlank(record, header)) {
+                quotes.addRecord(record);
+                return true;
+              }
+              // An empty line has no fields, and is a null in a file of one column.
+              if (Math.max(1, record.fields().size()) == header.names().size()) {
+                skippedRowCount.incrementAndGet();
+              }
+              return false;
+            });
     new RecordPipeline<CsvRecord, @Nullable Object[]>(
             records,
             schema.getFields().size(),
@@ -70,6 +87,13 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
               return row;
             })
         .transferRows(threadCount, sink);
+    quotes.checkRecords();
+    if (skippedRowCount.get() > 0) {
+      LOG.warn(
+          "{}: skipped {} row(s) of only empty fields; use JSON Lines or Parquet to store rows of only nulls",
+          path,
+          skippedRowCount);
+    }
     return present.withMembers(converter.getMemberUsage());
   }
 

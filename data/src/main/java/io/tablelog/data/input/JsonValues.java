@@ -91,7 +91,11 @@ final class JsonValues implements RowConverter.ScalarConverter {
   @Override
   public @Nullable Object convertScalar(Type type, Object value) {
     if (value instanceof String text) {
-      return strings.parseText(type, text);
+      Object parsed = strings.parseText(type, text);
+      if (parsed == null) {
+        throw InvalidValueException.createMismatch(text, type, "it is blank, so write null");
+      }
+      return parsed;
     }
     boolean needsString = type == PrimitiveType.STRING || type == PrimitiveType.BINARY;
     if (value instanceof UnquotedLiteral literal && !needsString) {

@@ -3,13 +3,13 @@ package io.tablelog.data.input;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.io.NumberInput;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.regex.Pattern;
 
@@ -141,11 +141,15 @@ enum NumberSyntax {
     }
     double spacing = type == PrimitiveType.FLOAT ? Math.ulp((float) value) : Math.ulp(value);
     if (spacing > 1 && number.indexOf('.') < 0 && !hasExponent(number)) {
-      // Programs print a large double as its significant digits, followed by zeros.
-      BigDecimal written = new BigDecimal(number).stripTrailingZeros();
+      // Programs print a large double as the fewest digits that identify it, followed by zeros.
+      String shortest =
+          type == PrimitiveType.FLOAT
+              ? NumberOutput.toString((float) value, /* useFastWriter= */ true)
+              : NumberOutput.toString(value, /* useFastWriter= */ true);
+      BigDecimal written = new BigDecimal(number);
       BigDecimal stored = new BigDecimal(value);
       checkArgument(
-          stored.round(new MathContext(written.precision())).compareTo(written) == 0,
+          written.compareTo(stored) == 0 || written.compareTo(new BigDecimal(shortest)) == 0,
           "it would become %s",
           stored);
     }

@@ -36,6 +36,7 @@ final class StrptimeFormat {
   private static final int FIRST_TWO_DIGIT_YEAR = 1969;
 
   private final DateTimeFormatter formatter;
+  private final boolean requiresOffset;
 
   /**
    * Throws {@link IllegalArgumentException} if {@code format} is unsupported or does not determine
@@ -58,12 +59,18 @@ final class StrptimeFormat {
         "the format '%s' has only one of %s",
         format,
         "%I and %p");
+    checkArgument(
+        (!containsAny(specifiers, "d") || containsAny(specifiers, "mbhB"))
+            && (!containsAny(specifiers, "M") || containsAny(specifiers, "HI")),
+        "the format '%s' has a day without a month, or a minute without an hour; %m is the month, and %M the minute",
+        format);
     if (!containsAny(specifiers, "j")) {
       builder.parseDefaulting(MONTH_OF_YEAR, 1).parseDefaulting(DAY_OF_MONTH, 1);
     }
     if (!containsAny(specifiers, "I")) {
       builder.parseDefaulting(HOUR_OF_DAY, 0);
     }
+    requiresOffset = containsAny(specifiers, "z");
     formatter =
         builder
             .parseDefaulting(MINUTE_OF_HOUR, 0)
@@ -85,6 +92,9 @@ final class StrptimeFormat {
     }
     ZoneId zone = parsed.query(TemporalQueries.zoneId());
     if (zone == null) {
+      if (requiresOffset) {
+        throw new DateTimeException("'" + text + "' has no offset");
+      }
       return local;
     }
     // Java takes an abbreviation such as CET for a region with daylight saving time.

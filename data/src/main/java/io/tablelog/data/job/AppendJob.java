@@ -54,7 +54,8 @@ public final class AppendJob extends TableJob {
     TableDefinition definition =
         batch == null ? table.getSnapshot().getDefinition() : table.getDefinition();
     try (TableWrite write = beginWrite()) {
-      return commitFiles(write, writeSource(definition, write.getFileAllocator()), batch);
+      return commitFiles(
+          write, definition, writeSource(definition, write.getFileAllocator()), batch);
     }
   }
 
@@ -76,10 +77,10 @@ public final class AppendJob extends TableJob {
       }
       TableDefinition current = table.getDefinition();
       if (files.isEmpty() || !current.equals(assumed)) {
-        return commitFiles(write, writeSource(current, write.getFileAllocator()), batch);
+        return commitFiles(write, current, writeSource(current, write.getFileAllocator()), batch);
       }
       source.bindPositions(current.getSchema());
-      return commitFiles(write, files.get(), batch);
+      return commitFiles(write, current, files.get(), batch);
     }
   }
 
@@ -111,7 +112,8 @@ public final class AppendJob extends TableJob {
   }
 
   private static JobResult commitFiles(
-      TableWrite write, List<DataFile> files, @Nullable BatchId batch) {
+      TableWrite write, TableDefinition definition, List<DataFile> files, @Nullable BatchId batch) {
+    write.setDefinitionCheck(requireFields(definition.getSchema()));
     write.addFiles(files);
     Committed committed = batch == null ? write.commitWithoutBatchId() : write.commitBatch(batch);
     return JobResult.createResult(committed, files, List.of(), 1);
@@ -146,6 +148,7 @@ public final class AppendJob extends TableJob {
             table.getObjectStore(),
             allocator::allocatePath,
             database.getWriterOptions())) {
+      writer.shareMemoryLimit();
       for (Input.Rows input : inputs) {
         var unused =
             input.readRows(

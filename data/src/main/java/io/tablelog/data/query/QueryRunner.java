@@ -1,7 +1,5 @@
 package io.tablelog.data.query;
 
-import static io.tablelog.data.engine.Sql.quoteName;
-
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -76,7 +74,7 @@ public final class QueryRunner {
             .withPredicate(predicate.bindToSchema(schema));
     // The session deletes the downloads when the result is closed.
     String rows = new LocalFiles(session, table, scope, files).selectRows(files);
-    session.executeSql("CREATE TEMP VIEW " + quoteName(table.getName()) + " AS " + rows);
+    LocalFiles.createView(session, table.getName(), rows, files);
     return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
   }
 }

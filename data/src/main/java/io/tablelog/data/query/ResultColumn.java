@@ -32,10 +32,11 @@ final class ResultColumn {
   private final ValueType columnType;
 
   ResultColumn(Session session, String typeName) {
-    // Resolving a nested type takes a statement for each level. A type without timestamps needs
-    // none.
+    // Resolving a nested type takes a statement for each level. It is needed only for timestamps,
+    // and for member names with supplementary characters, which the driver decodes wrongly.
     columnType =
         typeName.matches("(?s).*(TIMESTAMP|VARIANT).*")
+                || typeName.codePoints().anyMatch(Character::isSupplementaryCodePoint)
             ? ValueType.parseName(session, typeName)
             : OPAQUE_TYPE;
   }
@@ -117,6 +118,13 @@ final class ResultColumn {
       return elements;
     }
     Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+    if (value instanceof DuckDBStruct struct && !type.children().isEmpty()) {
+      Object[] members = struct.getAttributes();
+      for (String name : type.children().keySet()) {
+        entries.put(name, convertChild(members[entries.size()], type, name));
+      }
+      return entries;
+    }
     if (value instanceof DuckDBStruct struct) {
       for (Map.Entry<String, Object> member : struct.getMap().entrySet()) {
         entries.put(member.getKey(), convertChild(member.getValue(), type, member.getKey()));

@@ -31,7 +31,18 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
    *     schema}
    */
   public static Condition parseText(Session session, Schema schema, String text) {
+    return bindTree(session, schema, text, SqlParser.parseCondition(session, text));
+  }
+
+  /** Like {@link #parseText}, for a condition that selects rows to change. */
+  public static Condition parseChangeCondition(Session session, Schema schema, String text) {
     JsonNode tree = SqlParser.parseCondition(session, text);
+    Condition condition = bindTree(session, schema, text, tree);
+    new ComparisonRules(session, schema).checkTree(tree);
+    return condition;
+  }
+
+  private static Condition bindTree(Session session, Schema schema, String text, JsonNode tree) {
     checkDependsOnlyOnRow(session, tree, false);
 
     // The newline ends a trailing comment.
@@ -44,6 +55,7 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
         "Condition '%s' has type %s, expected BOOLEAN",
         text,
         types.values());
+
     ConstantEvaluator constants =
         new ConstantEvaluator(
             session,

@@ -2,23 +2,26 @@ package io.tablelog.data.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** The tables that a SELECT statement reads, and the rows of each that can affect its result. */
 public final class SelectStatement {
   private final Session session;
   private final ColumnUsage columnUsage;
   private final List<JsonNode> tableReferences = new ArrayList<>();
+  private final Set<String> tableNames = new TreeSet<>();
   private final IdentityHashMap<JsonNode, JsonNode> selectsByFilteredReference =
       new IdentityHashMap<>();
   private final Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -28,7 +31,7 @@ public final class SelectStatement {
     this.session = session;
     JsonNode tree = SqlParser.parseSelect(session, sql);
     this.columnUsage = new ColumnUsage(tree);
-    visitNode(tree);
+    visitNode(tree, Set.of());
   }
 
   /** Returns a superset of the columns of {@code schema} that the statement reads. */
@@ -36,12 +39,9 @@ public final class SelectStatement {
     return columnUsage.findUsedColumns(schema);
   }
 
-  /** Returns the unqualified names in FROM clauses. */
+  /** Returns the unqualified names in FROM clauses that no WITH clause shadows. */
   public Set<String> getTableNames() {
-    return tableReferences.stream()
-        .filter(reference -> reference.at("/qualified_name/path").size() == 1)
-        .map(reference -> reference.path("table_name").asText())
-        .collect(Collectors.toCollection(TreeSet::new));
+    return Collections.unmodifiableSet(tableNames);
   }
 
   /** Returns whether a WITH clause defines {@code name}, which then need not be a table. */
@@ -89,9 +89,17 @@ public final class SelectStatement {
         .translateCondition(select.path("where_clause"));
   }
 
-  private void visitNode(JsonNode node) {
+  /** {@code outerNames} are those of the WITH clauses in scope, in lower case. */
+  private void visitNode(JsonNode node, Set<String> outerNames) {
     switch (node.path("type").asText()) {
-      case "BASE_TABLE" -> tableReferences.add(node);
+      case "BASE_TABLE" -> {
+        tableReferences.add(node);
+        String name = node.path("table_name").asText();
+        if (node.at("/qualified_name/path").size() == 1
+            && !outerNames.contains(Ascii.toLowerCase(name))) {
+          tableNames.add(name);
+        }
+      }
       case "SELECT_NODE" -> {
         if (!node.hasNonNull("sample")) {
           collectFilteredReferences(node.path("from_table"), node);
@@ -99,8 +107,30 @@ public final class SelectStatement {
       }
       default -> {}
     }
-    node.at("/cte_map/map").forEach(entry -> subqueryNames.add(entry.path("key").asText()));
-    node.forEach(this::visitNode);
+    Set<String> names = outerNames;
+    for (JsonNode entry : node.at("/cte_map/map")) {
+      subqueryNames.add(entry.path("key").asText());
+      visitNode(entry, names);
+      names = addName(names, entry.path("key"));
+    }
+    if (node.isArray()) {
+      node.forEach(element -> visitNode(element, outerNames));
+    }
+    for (Map.Entry<String, JsonNode> child : node.properties()) {
+      boolean isRecursiveTerm =
+          node.path("type").asText().equals("RECURSIVE_CTE_NODE") && child.getKey().equals("right");
+      if (!child.getKey().equals("cte_map")) {
+        visitNode(
+            child.getValue(), isRecursiveTerm ? addName(names, node.path("cte_name")) : names);
+      }
+    }
+  }
+
+  private static Set<String> addName(Set<String> names, JsonNode name) {
+    return ImmutableSet.<String>builder()
+        .addAll(names)
+        .add(Ascii.toLowerCase(name.asText()))
+        .build();
   }
 
   /** Finds the tables whose rows can be filtered by the WHERE clause before they are joined. */

@@ -19,15 +19,17 @@ public final class SubqueryFiles {
   private SubqueryFiles() {}
 
   /**
-   * Copies the file to a temporary table of the same name, which DuckDB then prefers to the file.
+   * Copies the file, and creates a view of the same name, which DuckDB then prefers to the file. A
+   * table would also have the pseudo-column {@code rowid}.
    */
   public static void loadFile(Session session, String name) {
+    String tableName = name + " copy";
     if (!session
-        .queryTexts("SELECT 1 FROM duckdb_tables() WHERE table_name = " + quoteText(name))
+        .queryTexts("SELECT 1 FROM duckdb_tables() WHERE table_name = " + quoteText(tableName))
         .isEmpty()) {
       return;
     }
-    String create = "CREATE TEMP TABLE " + quoteName(name) + " AS ";
+    String create = "CREATE TEMP TABLE " + quoteName(tableName) + " AS ";
     if (RowSource.openWithoutSchema(Path.of(name)) instanceof Input.Rows rows) {
       StagingTable text = new StagingTable(session, rows.schema());
       var unused = text.appendRows(rows);
@@ -38,6 +40,8 @@ public final class SubqueryFiles {
     } else {
       session.executeSql(create + ParquetLayout.selectStoredColumns(Path.of(name)));
     }
+    session.executeSql(
+        "CREATE TEMP VIEW %s AS FROM %s".formatted(quoteName(name), quoteName(tableName)));
   }
 
   /**

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.schema.Type;
+import java.time.DateTimeException;
 import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,9 +78,44 @@ class TextParserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"dd/MM/yyyy", "%d/%m", "%Y %U", "%Y %", "%Y %I:%M"})
+  @ValueSource(
+      strings = {
+        "dd/MM/yyyy",
+        "%d/%m",
+        "%Y %U",
+        "%Y %",
+        "%Y %I:%M",
+        "%Y-%M-%d",
+        "%Y-%M-%d %H:%M",
+        "%Y-%M"
+      })
   void refusesFormatThatDeterminesNoTime(String format) {
     assertThatThrownBy(() -> new StrptimeFormat(format))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float, 100000008, 100000010, 100000011",
+    "float, 1099511627776, 1099511600000, 1099511628000",
+    "double, 1152921504606846976, 1152921504606847000, 1152921504606846980"
+  })
+  void acceptsIntegerOnlyIfExactOrShortestFormOfFloat(
+      String typeName, String exact, String shortest, String other) {
+    Type type = Type.parseText(typeName);
+    for (String text : List.of(exact, shortest)) {
+      assertThat(((Number) TextParser.DEFAULT.parseText(type, text)).longValue())
+          .hasToString(exact);
+    }
+    assertThatThrownBy(() -> TextParser.DEFAULT.parseText(type, other))
+        .hasMessageContaining("it would become " + exact);
+  }
+
+  @Test
+  void requiresOffsetThatFormatDeclares() {
+    StrptimeFormat format = new StrptimeFormat("%F %T%z");
+    assertThat(format.parseText("2024-01-01 01:00:00+0100")).hasToString("2024-01-01T00:00:00Z");
+    assertThatThrownBy(() -> format.parseText("2024-01-01 01:00:00"))
+        .isInstanceOf(DateTimeException.class);
   }
 }

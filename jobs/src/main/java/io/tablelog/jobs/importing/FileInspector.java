@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class FileInspector {
   private static final int SCAN_CONCURRENCY = 64;
 
+  /** As in Iceberg, the highest 200 ids belong to metadata columns, such as row lineage. */
+  private static final int FIRST_RESERVED_FIELD_ID = Integer.MAX_VALUE - 199;
+
   /** Runs the checks that read values, which block. Idle threads end. */
   private static final ThreadPoolExecutor SCAN_EXECUTOR =
       new ThreadPoolExecutor(
@@ -118,7 +121,7 @@ public final class FileInspector {
     HivePaths.parsePartitionTexts(key)
         .forEach(
             (name, text) -> {
-              int fieldId = definition.findImportedFieldId(Schema.ROOT_ID, name).orElse(0);
+              int fieldId = resolveName(Schema.ROOT_ID, definition.getSchema().getFields(), name);
               checkArgument(
                   definition.getPartitionFieldIds().contains(fieldId),
                   "the table is not partitioned by '%s'",
@@ -141,16 +144,22 @@ public final class FileInspector {
     return builder;
   }
 
+  /** Returns the id of the field that {@code name} denotes among {@code siblings}, or 0. */
+  private int resolveName(int parentId, List<Field> siblings, String name) {
+    int fieldId = definition.findImportedFieldId(parentId, name).orElse(0);
+    Optional<Field> current = Field.findByName(siblings, name);
+    checkArgument(
+        current.isEmpty() || current.get().id() == fieldId,
+        "column name '%s' is ambiguous, because the table had another column with that name",
+        name);
+    return fieldId;
+  }
+
   private void checkMembers(ParquetField struct, int parentId, List<Field> fields) {
     Set<Integer> presentIds = new HashSet<>();
     for (ParquetField member : struct.children()) {
       String name = member.getName();
-      int fieldId = definition.findImportedFieldId(parentId, name).orElse(0);
-      Optional<Field> current = Field.findByName(fields, name);
-      checkArgument(
-          current.isEmpty() || current.get().id() == fieldId,
-          "column name '%s' is ambiguous, because the table had another column with that name",
-          name);
+      int fieldId = resolveName(parentId, fields, name);
       checkArgument(
           definition.getSchema().findField(fieldId).isPresent(),
           "the table has no column '%s'",
@@ -174,6 +183,11 @@ public final class FileInspector {
   }
 
   private void checkField(ParquetField stored, Field field, boolean topLevel) {
+    checkArgument(
+        field.id() < FIRST_RESERVED_FIELD_ID,
+        "column '%s' has the field id %s, which is reserved for a table format's metadata; read the table with its own engine, and insert the rows",
+        field.name(),
+        field.id());
     // Engines that find an id in a file use it, whatever the log says.
     checkArgument(
         stored.getFieldId().orElse(field.id()) == field.id(),

@@ -27,7 +27,10 @@ final class HivePaths {
 
   private HivePaths() {}
 
-  /** Returns whether Hive and Spark would read the object; they skip markers and checksums. */
+  /**
+   * Returns whether Hive and Spark would read the object; they skip markers, checksums and
+   * unfinished copies.
+   */
   static boolean isDataFile(String key) {
     return !key.endsWith("_$folder$")
         && Splitter.on('/')
@@ -36,6 +39,7 @@ final class HivePaths {
                 name ->
                     name.isEmpty()
                         || name.startsWith(".")
+                        || name.endsWith("._COPYING_")
                         || (name.startsWith("_") && !name.contains("=")));
   }
 

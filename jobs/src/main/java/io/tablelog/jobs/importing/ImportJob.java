@@ -7,6 +7,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.TableJob;
@@ -85,9 +86,10 @@ public final class ImportJob extends TableJob {
   }
 
   private JobResult importFiles(ImportSource source, BatchId batch) {
-    List<DataFile> files =
-        inspector.inspectNonEmptyFiles(source, table.getSnapshot().getDefinition());
-    Committed committed = table.importFiles(source.directory(), files, batch);
+    TableDefinition definition = table.getSnapshot().getDefinition();
+    List<DataFile> files = inspector.inspectNonEmptyFiles(source, definition);
+    Committed committed =
+        table.importFiles(source.directory(), files, batch, requireFields(definition.getSchema()));
     inspector.discardProgress(source);
     return JobResult.createResult(committed, files, List.of(), 1);
   }

@@ -2,6 +2,7 @@ package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.log.LogFile;
 import io.tablelog.parquet.format.WriterProfile;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +36,12 @@ enum TableFormat {
   SPARK_SINK("the output of a Spark streaming file sink", "_spark_metadata/", "_spark_metadata/.*"),
   DATABRICKS("the output of Databricks' transactional writes", "", "_(started|committed)_[0-9]+"),
   HIVE_ACID("a Hive transactional table", "", "(base|delta_[0-9]{7})_[0-9]{7}(_v?[0-9]+)*/[^/]+"),
-  DUCKLAKE("a DuckLake table", "", "ducklake-[-0-9a-f]{36}[^/]*\\.parquet");
+  DUCKLAKE("a DuckLake table", "", "ducklake-[-0-9a-f]{36}[^/]*\\.parquet"),
+  TABLELOG(
+      "a Tablelog table",
+      "",
+      Pattern.quote(LogFile.getKey(1)),
+      writer -> writer.isTablelog() || writer.hasProperty(WriterProfile.TABLELOG_PROPERTY));
 
   private static final Pattern SPARK_FILE_NAME =
       Pattern.compile("(?:^|/)part-[0-9]{5,}-([-0-9a-f]{36})[-.]c[0-9]{3}[^/]*$");
@@ -102,7 +108,7 @@ enum TableFormat {
             .filter(Matcher::find)
             .map(match -> match.group(1))
             .toList();
-    return uuids.size() > 1 && new HashSet<>(uuids).size() == uuids.size();
+    return !uuids.isEmpty() && new HashSet<>(uuids).size() == uuids.size();
   }
 
   private String explainRefusal() {

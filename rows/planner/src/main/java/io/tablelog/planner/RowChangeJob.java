@@ -2,9 +2,15 @@ package io.tablelog.planner;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.CommitRefusedException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.TableJob;
@@ -12,6 +18,8 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.planner.source.MaterializedSource;
+import io.tablelog.storage.ObjectNotFoundException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +92,36 @@ public final class RowChangeJob extends TableJob {
           return runStatement(transaction, statement, policy, batch);
         } catch (StaleSourceException e) {
           reruns.prepareRerun(e);
+        } catch (RuntimeException e) {
+          if (mayFollowCleanup(e)) {
+            checkLeaseIsOpen(transaction, e);
+          }
+          throw e;
         }
       }
+    }
+  }
+
+  /** Returns whether {@code failure} may be a read of a file or a version that cleanup deleted. */
+  private static boolean mayFollowCleanup(RuntimeException failure) {
+    return failure instanceof ObjectNotFoundException
+        || (failure instanceof TablelogException
+            && !(failure instanceof CommitOutcomeUnknownException
+                || failure instanceof CommitRefusedException
+                || failure instanceof TableUnavailableException
+                || failure instanceof SchemaChangedException));
+  }
+
+  /** Throws {@link LeaseClosedException} if the lease has stopped protecting the job's files. */
+  private static void checkLeaseIsOpen(Transaction transaction, RuntimeException failure) {
+    try {
+      // Ending the reservation is a renewal, which the log refuses for a closed lease.
+      transaction.reserveRows(Predicates.alwaysTrue(), Duration.ZERO);
+    } catch (LeaseClosedException closure) {
+      closure.addSuppressed(failure);
+      throw closure;
+    } catch (RuntimeException e) {
+      failure.addSuppressed(e);
     }
   }
 

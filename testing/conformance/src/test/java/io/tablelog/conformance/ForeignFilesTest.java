@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -345,5 +346,22 @@ class ForeignFilesTest {
     createMapFile(2, 1, 0).writeFile(directory);
     String query = "SELECT cardinality(v)::INT FROM " + importDirectory().getName();
     assertThat(engines.javaApi.runQuery(query, List.of())).containsExactly(List.of(3));
+  }
+
+  /** DuckDB writes the files of an overwrite, and may end a page inside a row. */
+  @Test
+  void readsListsAndMapsThatSpanPages() {
+    Table table = engines.createTable("id int, texts list<string>, pairs map<int, string>");
+    List<List<Object>> rows = new ArrayList<>();
+    for (int id = 0; id < 5000; id++) {
+      String text = "x".repeat(200) + id;
+      rows.add(
+          List.of(
+              id,
+              List.of(text + "a", text + "b", text + "c"),
+              Map.of(1, text + "a", 2, text + "b", 3, text + "c")));
+    }
+    engines.dataEngine.overwriteRows(table, RowSource.ofRows(rows), "true").commitWithoutBatchId();
+    engines.assertRowsSurviveCompaction(table, rows);
   }
 }

@@ -139,8 +139,12 @@ final class ColumnChunkReader implements PageReader, Closeable {
   @Override
   public DataPage readPage() {
     try {
-      StoredPage page = readStoredPage();
-      pageIndex++;
+      StoredPage page;
+      // The caller reads a level from every page, and pyarrow can write one without values.
+      do {
+        page = readStoredPage();
+        pageIndex++;
+      } while (page.getValueCount() == 0);
       return page.header().isSetData_page_header_v2() ? readPageV2(page) : readPageV1(page);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

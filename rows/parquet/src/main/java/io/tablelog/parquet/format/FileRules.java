@@ -19,6 +19,7 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
@@ -29,7 +30,7 @@ import org.apache.parquet.format.SchemaElement;
  */
 public final class FileRules {
   /** Grows when a rule is added, which invalidates the saved results of unfinished imports. */
-  public static final int REVISION = 2;
+  public static final int REVISION = 3;
 
   private static final Set<CompressionCodec> CODECS =
       EnumSet.of(
@@ -153,6 +154,11 @@ public final class FileRules {
   }
 
   private static void checkNesting(ParquetField field, String columnName) {
+    LogicalType logical = field.element().getLogicalType();
+    checkArgument(
+        logical == null || !logical.isSetVARIANT(),
+        "column '%s' has a VARIANT, which a table cannot have; write it as a JSON string",
+        columnName);
     boolean portable =
         switch (field.shape()) {
           case SCALAR -> true;

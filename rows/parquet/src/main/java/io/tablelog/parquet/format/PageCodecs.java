@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
 
 /** Compresses and decompresses pages. The codecs of parquet-java would require Hadoop. */
 public final class PageCodecs {
@@ -60,7 +61,8 @@ public final class PageCodecs {
           case ZSTD -> decompressZstd(input, offset, output, length);
           case GZIP -> readStream(new GZIPInputStream(stream), output, length);
           case LZ4 -> readStream(new Lz4HadoopStreams().createInputStream(stream), output, length);
-          case BROTLI, LZO ->
+          case BROTLI -> readStream(new BrotliInputStream(stream), output, length);
+          case LZO ->
               throw new IllegalArgumentException(
                   "values compressed with %s cannot be checked; write the file with another codec"
                       .formatted(codec));

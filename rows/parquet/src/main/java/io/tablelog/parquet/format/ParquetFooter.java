@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -158,6 +159,20 @@ public final class ParquetFooter {
       selected.setColumn_orders(metadata.getColumn_orders());
     }
     return new ParquetFooter(selected, byteCount);
+  }
+
+  /** Returns a copy of {@code group} without references to Bloom filters and page indexes. */
+  public static RowGroup removeIndexOffsets(RowGroup group) {
+    RowGroup copy = group.deepCopy();
+    for (ColumnChunk chunk : copy.getColumns()) {
+      chunk.unsetColumn_index_offset();
+      chunk.unsetColumn_index_length();
+      chunk.unsetOffset_index_offset();
+      chunk.unsetOffset_index_length();
+      chunk.getMeta_data().unsetBloom_filter_offset();
+      chunk.getMeta_data().unsetBloom_filter_length();
+    }
+    return copy;
   }
 
   /** Returns the byte ranges of the chunks of the top-level columns at {@code columnIndexes}. */

@@ -7,6 +7,9 @@ import org.apache.parquet.format.FileMetaData;
 
 /** What a footer reveals about the program that wrote the file, and so about its values. */
 public final class WriterProfile {
+  /** The footer key that marks a data file which DuckDB wrote for Tablelog. */
+  public static final String TABLELOG_PROPERTY = "tablelog.data-file";
+
   private static final Pattern NUMERIC_DECIMAL_WRITERS =
       Pattern.compile("parquet-mr|parquet-java|parquet-cpp-arrow|DuckDB|tablelog");
   private static final Pattern OLD_DUCKDB = Pattern.compile("DuckDB($| version v[01]\\.)");
