@@ -33,6 +33,7 @@ class StreamWriterIdTest extends StreamFixture {
         "concat(uuid(), rand(), randn(), string(shuffle(array(id))), randstr(3), uniform(1, 9))",
         "concat(string(transform(array(id), x -> x + 1)), nullif(p, 'a'), id BETWEEN 1 AND 2)",
         "run_hook(id)",
+        "rand() > id AND rand() <= 1 AND uuid() = p AND id > 0 OR id + rand() + 1 IN (rand(), 2, 3) OR rand() >= randn()",
         "(SELECT max(id) FROM range(10))"
       })
   void refusesNewCheckpointWithAnyExpression(String expression) throws Exception {

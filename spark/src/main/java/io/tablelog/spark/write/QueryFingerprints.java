@@ -10,9 +10,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.CommutativeExpression;
+import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.ExpressionWithRandomSeed;
+import org.apache.spark.sql.catalyst.expressions.GreaterThan;
+import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
+import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.LessThan;
+import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.MultiCommutativeOp;
 import org.apache.spark.sql.catalyst.expressions.NonSQLExpression;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
@@ -33,6 +42,14 @@ import scala.collection.immutable.Seq;
  * @param includesNameAndSeeds whether the query's name and its random seeds are hashed too
  */
 record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
+  private static final List<Class<?>> UNORDERED_TYPES =
+      List.of(
+          CommutativeExpression.class,
+          MultiCommutativeOp.class,
+          EqualTo.class,
+          EqualNullSafe.class,
+          In.class);
+
   /**
    * Returns a hash of the query's sources and operators, followed by the hash with its name and
    * seeds, which existing writer ids may have, if that differs. The list is empty if a new
@@ -82,6 +99,17 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
       // The first form omits items of long lists, and the second one omits the columns' ordinals.
       return expression + expression.sql();
     }
+    // Spark orders the operands of these by hash codes, which are as unstable as their text.
+    if (expression instanceof GreaterThan comparison) {
+      return describeExpression(new LessThan(comparison.right(), comparison.left()));
+    } else if (expression instanceof GreaterThanOrEqual comparison) {
+      return describeExpression(new LessThanOrEqual(comparison.right(), comparison.left()));
+    } else if (UNORDERED_TYPES.stream().anyMatch(type -> type.isInstance(expression))) {
+      return listOperands(expression)
+          .map(this::describeExpression)
+          .sorted()
+          .collect(joining(",", describeParameters(expression) + "(", ")"));
+    }
     Expression unseeded =
         expression instanceof ExpressionWithRandomSeed random ? random.withNewSeed(0) : expression;
     return findStableName(expression).orElseGet(() -> describeParameters(expression))
@@ -96,9 +124,20 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
   private static String describeParameters(Expression expression) {
     return IntStream.range(0, expression.productArity())
         .mapToObj(expression::productElement)
-        .filter(parameter -> parameter instanceof DataType || parameter instanceof Integer)
+        .filter(
+            parameter ->
+                parameter instanceof DataType
+                    || parameter instanceof Integer
+                    || parameter instanceof Class)
         .map(Object::toString)
         .collect(joining(",", expression.nodeName(), ""));
+  }
+
+  private static Stream<Expression> listOperands(Expression operator) {
+    return Seqs.stream(operator.children())
+        .flatMap(
+            child ->
+                child.getClass() == operator.getClass() ? listOperands(child) : Stream.of(child));
   }
 
   /** Returns a name for a node whose own text can differ between two runs of one program. */
