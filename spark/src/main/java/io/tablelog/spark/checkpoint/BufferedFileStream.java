@@ -56,6 +56,8 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
       publisher.publishFile(buffer.memory.toByteArray());
     } else {
       try {
+        // Completes the upload of the temporary file, so that only its rename follows the check.
+        buffer.largeFile.getWrappedStream().close();
         checkLargeFile.run();
         buffer.largeFile.close();
       } finally {
