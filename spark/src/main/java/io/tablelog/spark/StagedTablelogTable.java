@@ -9,6 +9,7 @@ import io.tablelog.spark.write.WriteOptions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import org.apache.spark.sql.connector.catalog.Column;
@@ -65,6 +66,7 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
   @Override
   public WriteBuilder newWriteBuilder(LogicalWriteInfo write) {
     hasQuery = true;
+    TablelogFormat.checkTargetPath(write.options().get("path"), name, SparkSession.active());
     Map<String, String> options = write.options().asCaseSensitiveMap();
     CreationWrite creation = new CreationWrite(target, options);
     // The batch of a creation may belong to an earlier table of this name.

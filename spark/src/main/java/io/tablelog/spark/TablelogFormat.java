@@ -73,7 +73,9 @@ public final class TablelogFormat
 
   @Override
   public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> options) {
-    return loadTable(new CaseInsensitiveStringMap(options));
+    TablelogTable table = (TablelogTable) loadTable(new CaseInsensitiveStringMap(options));
+    table.setResolvingSession(SparkSession.active());
+    return table;
   }
 
   private Table loadTable(CaseInsensitiveStringMap options) {
@@ -91,7 +93,7 @@ public final class TablelogFormat
     SparkVersions.checkSupported();
     String path = options.get("path");
     checkArgument(path != null, "The format tablelog requires exactly one table name or location");
-    return resolvePath(path);
+    return resolvePath(path, SparkSession.active().catalog().currentCatalog());
   }
 
   /**
@@ -99,29 +101,42 @@ public final class TablelogFormat
    * ignored.
    */
   static void checkPath(@Nullable String path, String tableName) {
+    // A cached query or a stream is planned in a clone of its session, which forgets USE.
+    checkPath(path, tableName, tableName.substring(0, tableName.indexOf('.')));
+  }
+
+  private static void checkPath(@Nullable String path, String tableName, String currentCatalog) {
     if (path != null) {
-      QualifiedName name = resolvePath(path);
+      QualifiedName name = resolvePath(path, currentCatalog);
       checkArgument(
           tableName.equals(name.catalog() + "." + name.identifier()),
-          "The path %s is not the location of table %s",
+          "The path %s is not the location of table %s. In a session that is not the thread's active one, name a table as CATALOG.default.TABLE",
           path,
           tableName);
     }
   }
 
-  private static QualifiedName resolvePath(String path) {
-    return path.contains("/") ? resolveLocation(qualifyLocation(path)) : resolveName(path);
+  /**
+   * Checks that {@code path} means the same table in the DataFrame's {@code session}. Spark does
+   * not pass that session when it resolves the target of save or start.
+   */
+  static void checkTargetPath(@Nullable String path, String tableName, SparkSession session) {
+    checkPath(path, tableName, session.catalog().currentCatalog());
   }
 
-  private static QualifiedName resolveName(String text) {
+  private static QualifiedName resolvePath(String path, String currentCatalog) {
+    return path.contains("/")
+        ? resolveLocation(qualifyLocation(path))
+        : resolveName(path, currentCatalog);
+  }
+
+  private static QualifiedName resolveName(String text, String currentCatalog) {
     List<String> parts =
         new ArrayList<>(CollectionConverters.asJava(UnresolvedAttribute.parseAttributeName(text)));
     String table = parts.remove(parts.size() - 1);
     Set<String> catalogs = findWarehouses().keySet();
     String catalog =
-        !parts.isEmpty() && catalogs.contains(parts.get(0))
-            ? parts.remove(0)
-            : SparkSession.active().catalog().currentCatalog();
+        !parts.isEmpty() && catalogs.contains(parts.get(0)) ? parts.remove(0) : currentCatalog;
     checkArgument(
         catalogs.contains(catalog),
         "Table %s is in none of the Tablelog catalogs %s",

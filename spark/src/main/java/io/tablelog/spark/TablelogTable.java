@@ -4,6 +4,7 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.read.QueryScanBuilder;
+import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.statement.StatementRunner;
@@ -14,6 +15,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.connector.catalog.Column;
@@ -31,6 +33,7 @@ import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,9 @@ class TablelogTable
   private final boolean pinned;
   private final SinkRun sinkRun = new SinkRun();
 
+  /** The session in which {@link TablelogFormat} resolved a stream's path to this table. */
+  private @Nullable SparkSession resolvingSession;
+
   TablelogTable(String name, TableVersion version) {
     this(name, version, false);
   }
@@ -59,6 +65,10 @@ class TablelogTable
     this.name = name;
     this.version = version;
     this.pinned = pinned;
+  }
+
+  void setResolvingSession(SparkSession session) {
+    resolvingSession = session;
   }
 
   @Override
@@ -154,7 +164,17 @@ class TablelogTable
 
   @Override
   public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-    TablelogFormat.checkPath(info.options().get("path"), name);
+    SparkSession session =
+        StreamingQueries.findCurrentQuery()
+            .filter(
+                query ->
+                    query.sink() instanceof SinkRun.SinkTable sink
+                        && sink.getSinkRun().equals(sinkRun))
+            .<SparkSession>map(StreamExecution::sparkSession)
+            .orElseGet(SparkSession::active);
+    if (!session.equals(resolvingSession)) {
+      TablelogFormat.checkTargetPath(info.options().get("path"), name, session);
+    }
     return new TablelogWriteBuilder(version, info);
   }
 

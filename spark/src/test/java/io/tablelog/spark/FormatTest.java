@@ -3,7 +3,10 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.streaming.Trigger;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,17 +35,54 @@ class FormatTest extends SparkFixture {
   @Test
   void streamsFromOneTableToAnother() throws Exception {
     runSql("CREATE TABLE t AS SELECT id FROM range(2)", "CREATE TABLE copy (id BIGINT)");
-    spark
+    streamToCopy(spark, "t");
+    assertThat(queryRows("SELECT * FROM copy")).containsExactlyInAnyOrder("0", "1");
+  }
+
+  @Test
+  void cachesAndStreamsUnqualifiedNamesAfterUse() throws Exception {
+    runSql("RESET spark.sql.defaultCatalog", "USE lake");
+    runSql("CREATE TABLE t AS SELECT id FROM range(2)", "CREATE TABLE copy (id BIGINT)");
+    assertThat(formatRows(spark.read().format("tablelog").load("t").cache())).hasSize(2);
+    streamToCopy(spark, "t");
+    assertThat(queryRows("TABLE copy")).containsExactlyInAnyOrder("0", "1");
+  }
+
+  @Test
+  void neverWritesToTheCurrentCatalogOfAnotherSession() throws Exception {
+    runSql("CREATE TABLE t AS SELECT id FROM range(2)", "CREATE TABLE copy (id BIGINT)");
+    SparkSession other = createSession();
+    other.conf().set("spark.sql.catalog.staging", TablelogCatalog.class.getName());
+    other.conf().set("spark.sql.catalog.staging.warehouse", directory + "/staging");
+    other.sql("USE staging");
+    var writer = other.range(1).write().format("tablelog");
+    for (ThrowingCallable write :
+        List.<ThrowingCallable>of(
+            () -> writer.save("draft"),
+            () -> writer.mode("overwrite").save("copy"),
+            () -> streamToCopy(other, "lake.t"))) {
+      assertThatThrownBy(write).hasMessageContaining("CATALOG.default.TABLE");
+    }
+    assertThat(catalog.listTables()).containsExactlyInAnyOrder("t", "copy");
+    assertThat(queryRows("TABLE copy")).isEmpty();
+
+    other.sql("USE lake");
+    streamToCopy(other, "t");
+    other.range(1).write().format("tablelog").save("draft");
+    assertThat(queryRows("TABLE copy UNION ALL TABLE draft")).hasSize(3);
+  }
+
+  private void streamToCopy(SparkSession session, String source) throws Exception {
+    session
         .readStream()
         .format("tablelog")
-        .load("t")
+        .load(source)
         .writeStream()
         .format("tablelog")
         .option("checkpointLocation", directory.resolve("checkpoint").toString())
         .trigger(Trigger.AvailableNow())
         .start("copy")
         .awaitTermination();
-    assertThat(queryRows("SELECT * FROM copy")).containsExactlyInAnyOrder("0", "1");
   }
 
   @Test
