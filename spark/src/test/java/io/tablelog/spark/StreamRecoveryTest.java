@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +14,14 @@ import java.util.Map;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamRecoveryTest extends StreamFixture {
   private static final Map<String, String> LOADER = Map.of("writer-id", "loader");
@@ -174,6 +179,27 @@ class StreamRecoveryTest extends StreamFixture {
   }
 
   @Test
+  void keepsStateOfTheAttemptThatCommitted() throws Exception {
+    deduplicateShiftedIds(100);
+    deleteFromCheckpoint("commits/0");
+    deduplicateShiftedIds(200);
+    runSql("INSERT INTO input VALUES (1, 'a')");
+    deduplicateShiftedIds(100);
+    KnownBugs.expectFailure(
+        "known-k12-loser-overwrites-state-file", () -> assertOutput("101", "102", "103"));
+  }
+
+  /** Runs a query whose key depends on the run. */
+  private void deduplicateShiftedIds(long offset) throws Exception {
+    spark.udf().register("shift_id", (UDF1<Long, Long>) id -> id + offset, DataTypes.LongType);
+    runStream(
+        readInput().selectExpr("shift_id(id) AS id").dropDuplicates(),
+        "output",
+        "checkpoint",
+        Map.of());
+  }
+
+  @Test
   void refusesForeachBatchWhoseNumberHasNoSourceId() {
     catalog.loadTable("output").commitFiles(List.of(), BatchId.of("loader", 0));
     assertThatThrownBy(() -> appendEachBatch(readInput())).hasStackTraceContaining(REUSE_ERROR);
@@ -226,6 +252,32 @@ class StreamRecoveryTest extends StreamFixture {
         .hasRootCauseInstanceOf(CommitConflictException.class);
     mergeEachBatch(newRows);
     assertOutput("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO output SELECT 9, 'a' WHERE false",
+        "UPDATE output SET id = 8 WHERE id = 9"
+      })
+  void validatesAntiJoinAfterAWriteThatCommittedNothing(String statement) {
+    Runnable insert = runConcurrently("INSERT INTO output VALUES (2, 'b')");
+    registerHook(insert);
+    VoidFunction2<Dataset<Row>, Long> append =
+        (rows, epoch) -> {
+          rows.sparkSession().sql(statement);
+          rows.selectExpr("run_hook(id) AS id", "p").writeTo("output").append();
+        };
+    var writer = createWriter(readInput().join(spark.table("output"), "id", "left_anti"));
+    assertThatThrownBy(
+            () ->
+                writer
+                    .foreachBatch(append)
+                    .trigger(Trigger.AvailableNow())
+                    .start()
+                    .awaitTermination())
+        .hasRootCauseInstanceOf(CommitConflictException.class);
+    assertOutput("2");
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.jobs.JobResult;
 import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
@@ -19,6 +20,7 @@ import io.tablelog.spark.session.VersionedTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
@@ -30,11 +32,14 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.OptionConverters;
 
 /**
  * What a write's query reads from the table that it writes. Spark plans INSERT ... SELECT as a
@@ -73,7 +78,8 @@ public final class ReadSet {
 
   /**
    * Adds the reads behind the rows of foreachBatch, which Spark passes without their plan. Only the
-   * micro-batch's first commit to the table has them, because later ones would conflict with it.
+   * commits up to the first that changes the table's rows have them, because later ones would
+   * conflict with it.
    */
   private void addMicroBatch(LogicalPlan plan) {
     if (plan.getTagValue(getCommitTag()).isEmpty()) {
@@ -82,9 +88,9 @@ public final class ReadSet {
     }
   }
 
-  /** Records that a commit has validated these reads. */
-  public void recordCommit() {
-    if (microBatchPlan != null) {
+  /** Records that a commit has validated these reads, unless {@code result} changed no rows. */
+  public void recordCommit(JobResult result) {
+    if (microBatchPlan != null && result.added().fileCount() + result.removed().fileCount() > 0) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }
   }
@@ -155,10 +161,24 @@ public final class ReadSet {
             addRead(table.getTableVersion(), Predicates.alwaysTrue());
 
           } else if (node instanceof InMemoryRelation cached) {
-            addPlan(cached.cacheBuilder().logicalPlan());
+            addPlan(
+                findOptimizedPlan(cached.cachedPlan()).orElse(cached.cacheBuilder().logicalPlan()));
           }
           return scala.runtime.BoxedUnit.UNIT;
         });
+  }
+
+  /**
+   * Returns the plan from which Spark derived {@code physical}. Spark moves an analyzed plan to
+   * other versions of its tables before it optimizes it.
+   */
+  private static Optional<LogicalPlan> findOptimizedPlan(SparkPlan physical) {
+    if (physical instanceof AdaptiveSparkPlanExec adaptive) {
+      return findOptimizedPlan(adaptive.inputPlan());
+    }
+    return physical.logicalLink().isEmpty() && physical.children().size() == 1
+        ? findOptimizedPlan(physical.children().head())
+        : OptionConverters.toJava(physical.logicalLink());
   }
 
   private static boolean describesInputFile(Expression node) {

@@ -73,7 +73,7 @@ public final class StatementRunner {
         BatchIds.commitJob(
             new RowChangeJob(target.table(), operation, policy, runner::prepareAttempt),
             batchOptions);
-    runner.microBatchReads.recordCommit();
+    runner.microBatchReads.recordCommit(result);
     return result;
   }
 

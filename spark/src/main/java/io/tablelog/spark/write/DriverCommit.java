@@ -74,26 +74,26 @@ final class DriverCommit {
    */
   @CanIgnoreReturnValue
   Committed commitFiles(List<DataFile> files, Optional<BatchId> batch) {
-    Committed committed = callInterruptibly(() -> sendCommit(files, batch));
+    JobResult result = callInterruptibly(() -> sendCommit(files, batch));
+    Committed committed = new Committed(result.version(), result.duplicate(), result.undone());
     releaseLease();
     if (committed.duplicate()) {
       ForeachBatchRetries.checkRetry(target.table(), batch, operation);
     }
-    reads.recordCommit();
+    reads.recordCommit(result);
     CommitReports.reportCommit(target.table().getName(), committed);
     return committed;
   }
 
-  private Committed sendCommit(List<DataFile> files, Optional<BatchId> batch) {
-
+  private JobResult sendCommit(List<DataFile> files, Optional<BatchId> batch) {
     if (replacement != null && write instanceof Transaction transaction) {
-      JobResult result = replacement.commitFiles(transaction, target, reads, files, batch);
-      return new Committed(result.version(), result.duplicate(), result.undone());
+      return replacement.commitFiles(transaction, target, reads, files, batch);
     }
     write.addFiles(files);
-    if (files.isEmpty() && batch.isEmpty() && target.pendingChanges().isEmpty()) {
-      return new Committed(target.snapshot().getVersion(), false);
-    }
-    return batch.map(write::commitBatch).orElseGet(write::commitWithoutBatchId);
+    Committed committed =
+        files.isEmpty() && batch.isEmpty() && target.pendingChanges().isEmpty()
+            ? new Committed(target.snapshot().getVersion(), false)
+            : batch.map(write::commitBatch).orElseGet(write::commitWithoutBatchId);
+    return JobResult.createResult(committed, files, List.of(), 1);
   }
 }
