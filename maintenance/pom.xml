@@ -35,5 +35,10 @@
       <artifactId>tablelog-data</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tablelog.testing</groupId>
+      <artifactId>tablelog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

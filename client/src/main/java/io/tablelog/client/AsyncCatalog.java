@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The non-blocking form of {@link Catalog}, whose methods state the contracts. It has no threads,
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 public final class AsyncCatalog {
   private static final long PART_CACHE_BYTE_COUNT = 32 << 20;
   private static final int LIST_CONCURRENCY = 32;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final ObjectStore warehouse;
@@ -164,8 +166,33 @@ public final class AsyncCatalog {
                       if (!options.dryRun()) {
                         requireAdminRight(name, head);
                       }
-                      return Cleaner.runPass(engine, service, name, scheduler, options);
+                      return retryDuringOutage(
+                          () -> Cleaner.runPass(engine, service, name, scheduler, options));
                     }));
+  }
+
+  /** Repeats {@code work} on the store while that is unavailable, for up to the request timeout. */
+  <T> CompletableFuture<T> retryDuringOutage(Supplier<CompletableFuture<T>> work) {
+    return Futures.recoverFailure(
+        Failures.callTranslated(work),
+        TableUnavailableException.class,
+        failure -> retryUntilTimeout(work, scheduler.getNanoTime(), failure));
+  }
+
+  private <T> CompletableFuture<T> retryUntilTimeout(
+      Supplier<CompletableFuture<T>> work,
+      long firstFailureNanos,
+      TableUnavailableException failure) {
+    if (Duration.ofNanos(scheduler.getNanoTime() - firstFailureNanos)
+            .plus(RETRY_DELAY)
+            .compareTo(settings.requestTimeout())
+        >= 0) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return Futures.recoverFailure(
+        scheduler.completeAfter(RETRY_DELAY).thenCompose(unused -> Failures.callTranslated(work)),
+        TableUnavailableException.class,
+        next -> retryUntilTimeout(work, firstFailureNanos, next));
   }
 
   /** Writes a checkpoint of the table of {@code engine}, which commits it directly. */

@@ -2,9 +2,11 @@ package io.tablelog.client;
 
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.engine.Verification;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
@@ -151,8 +153,19 @@ public final class Catalog implements AutoCloseable {
   public ErasureBacklog getErasureBacklog(
       String name, CleanupOptions options, Instant uploadCutoff) {
     return Blocking.awaitResult(
-        Failures.callTranslated(
+        catalog.retryDuringOutage(
             () -> ErasureBacklog.readBacklog(getEngine(name), options, Optional.of(uploadCutoff))));
+  }
+
+  /**
+   * Returns where the deleted rows that match {@code filter} may remain, outside the live files.
+   *
+   * @param options selects the retention
+   */
+  public DeletedValues findDeletedValues(String name, CleanupOptions options, Predicate filter) {
+    return Blocking.awaitResult(
+        catalog.retryDuringOutage(
+            () -> DeletedValues.findValues(getEngine(name), options, filter)));
   }
 
   /**

@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableNames;
@@ -26,6 +28,10 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
   /** The keys that the protocol allows to be stale or wrong, and so to exist without a log. */
   private static final Pattern HINT_KEY =
       Pattern.compile("create_probe|log_(hint|yield|pack_\\d+)");
+
+  /** With the uploads, the other keys that an unfinished creation and its cleanup can leave. */
+  private static final Pattern LOG_KEY =
+      Pattern.compile("log/(inbox/)?\\d+|cleanup_(clock|sweep|sweep_progress)|retention_\\d+");
 
   enum Mode {
     CREATE,
@@ -110,6 +116,11 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
                 head.getLogSequence() == 0 && mode != Mode.REPLACE
                     ? checkLocation(head)
                     : completedFuture(head))
+        .thenCompose(
+            head ->
+                head.getLogSequence() > 0 && head.getVersion() == 0 && mode != Mode.REPLACE
+                    ? rejectForeignKeys().thenApply(unused -> head)
+                    : completedFuture(head))
         .thenApply(
             head -> {
               if (mode == Mode.CREATE && head.getExists()) {
@@ -136,17 +147,46 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
                     .orElse(completedFuture(head)));
   }
 
+  /**
+   * Refuses a location whose log has only unfinished creations, if another program writes there.
+   */
+  private CompletableFuture<Void> rejectForeignKeys() {
+    ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
+    return Failures.callTranslated(
+        () ->
+            Listings.visitRange(
+                store,
+                "",
+                "",
+                null,
+                page ->
+                    page.forEach(
+                        object ->
+                            requireOwnObject(
+                                isOwnKey(object.key()), store.getLocation(object.key())))));
+  }
+
+  private static boolean isOwnKey(String key) {
+    return HINT_KEY.matcher(key).matches()
+        || LOG_KEY.matcher(key).matches()
+        || Upload.parseKey(key).isPresent();
+  }
+
   private CompletableFuture<ReadResponse> requireConcurrentCreator(String objectLocation) {
     return AsyncCatalog.readHead(service, name)
         .thenApply(
             head -> {
-              checkArgument(
-                  head.getLogSequence() > 0,
-                  "Cannot create table %s: its location is not empty, and holds %s. Choose another name, or move the files",
-                  name,
-                  objectLocation);
+              requireOwnObject(head.getLogSequence() > 0, objectLocation);
               return head;
             });
+  }
+
+  private void requireOwnObject(boolean isOwn, String objectLocation) {
+    checkArgument(
+        isOwn,
+        "Cannot create table %s: its location is not empty, and holds %s. Choose another name, or move the files",
+        name,
+        objectLocation);
   }
 
   private TableSession createSession(long incarnation, TableDefinition definition) {

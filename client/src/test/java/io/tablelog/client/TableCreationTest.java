@@ -259,6 +259,22 @@ class TableCreationTest extends DirectModeFixture {
     }
   }
 
+  @Test
+  void refusesAnOccupiedLocationAfterAnAbandonedCreation() {
+    try (TableCreation abandoned = catalog.beginCreate("other", TestFiles.DEFINITION)) {
+      store.putObject("other/" + abandoned.getFileAllocator().allocatePath(), new byte[1]).join();
+    }
+    String foreignKey = "other/tag=sport/part-0.parquet";
+    store.putObject(foreignKey, new byte[1]).join();
+
+    assertThatThrownBy(() -> catalog.createTable("other", TestFiles.DEFINITION))
+        .hasMessageContainingAll("not empty", "part-0.parquet");
+
+    store.deleteObjects(List.of(foreignKey)).join();
+    assertThat(catalog.createTable("other", TestFiles.DEFINITION).getSnapshot().getVersion())
+        .isEqualTo(1);
+  }
+
   @CanIgnoreReturnValue
   private Committed replaceTable(BatchId batch) {
     try (TableCreation replacement = catalog.beginCreateOrReplace("tags", TestFiles.DEFINITION)) {

@@ -108,13 +108,19 @@ public final class MaintenanceWorker implements AutoCloseable {
    */
   public PurgeResult purgeTable(String name, Predicate filter, CleanupOptions options)
       throws InterruptedException {
-    CompactionOptions rewrite =
-        CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS).withFilter(filter);
+    CompactionOptions rewrite = CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS);
     return new PurgeJob(
             catalog,
             name,
             options,
-            table -> new Compactor(table, fileStores, rewrite, copier, ProgressListener.NONE))
+            filter,
+            (table, selection) ->
+                new Compactor(
+                    table,
+                    fileStores,
+                    rewrite.withFilter(selection),
+                    copier,
+                    ProgressListener.NONE))
         .runPurge();
   }
 

@@ -4,17 +4,26 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.TableUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,23 +43,29 @@ final class PurgeJob {
    */
   private static final int ROUND_COUNT = 2;
 
+  private static final int MAX_REWRITE_ATTEMPT_COUNT = 4;
+
   private final Catalog catalog;
   private final String name;
   private final CleanupOptions options;
-  private final Function<Table, Compactor> createCompactor;
+  private final Predicate filter;
+  private final BiFunction<Table, Predicate, Compactor> createCompactor;
   private final Instant startTime;
   private long rewrittenFileCount;
   private long deletedObjectCount;
   private long busyPartitionCount;
+  private Optional<ErasureDelay> importedFiles = Optional.empty();
 
   PurgeJob(
       Catalog catalog,
       String name,
       CleanupOptions options,
-      Function<Table, Compactor> createCompactor) {
+      Predicate filter,
+      BiFunction<Table, Predicate, Compactor> createCompactor) {
     checkArgument(!options.dryRun(), "A purge cannot be a dry run");
     this.catalog = catalog;
     this.name = name;
+    this.filter = filter;
     this.options = options.withFullSweep(true).withErasesNow(true);
     this.createCompactor = createCompactor;
     this.startTime = catalog.getClock().instant();
@@ -59,39 +74,78 @@ final class PurgeJob {
   PurgeResult runPurge() throws InterruptedException {
     // This also rejects a retention below the table's, before any file is rewritten.
     Duration retention = readBacklog().retention();
+    rewriteFiles(filter);
+    DeletedValues values = catalog.findDeletedValues(name, options, filter);
+    importedFiles = values.importedFiles();
+    Predicate selection = filter;
+    if (importedFiles.isPresent() && !filter.equals(Predicates.alwaysTrue())) {
+      Predicate affected = SharedVectors.matchAffectedPartitions(catalog.loadTable(name));
+      if (!affected.equals(Predicates.alwaysFalse())) {
+        selection = Predicates.or(filter, affected);
+        rewriteFiles(selection);
+        values = catalog.findDeletedValues(name, options, filter);
+      }
+    }
     if (retention.compareTo(MAX_AWAITED_RETENTION) > 0) {
-      long sequence = rewriteFiles();
-      Instant expiryTime = catalog.getClock().instant().plus(retention);
-      boolean isErased = eraseThrough(sequence);
-      return createResult(isErased, isErased ? null : expiryTime);
+      boolean isErased = eraseThrough(values.sequence());
+      // A checkpoint or a pin can keep values beyond the expiry of their versions.
+      Instant expiryTime =
+          values.expiryTime().isAfter(startTime)
+              ? values.expiryTime()
+              : catalog.getClock().instant().plus(retention);
+      return createResult(
+          isErased, isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
     }
     boolean isErased = true;
     for (int round = 0; round < ROUND_COUNT && isErased; round++) {
-      long sequence = rewriteFiles();
+      if (round > 0) {
+        rewriteFiles(selection);
+      }
+      long sequence = readBacklog().erasableSequence();
       Thread.sleep(retention.toMillis());
       isErased = awaitErasure(sequence);
     }
     return createResult(isErased, /* retainedUntil= */ null);
   }
 
-  /** Returns the log object through which erasure must then go. */
-  private long rewriteFiles() {
+  private void rewriteFiles(Predicate selection) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        runCompactor(selection);
+        return;
+      } catch (TableUnavailableException
+          | CommitOutcomeUnknownException
+          | LeaseClosedException
+          | StorageException failure) {
+        if (attemptCount == MAX_REWRITE_ATTEMPT_COUNT) {
+          throw failure;
+        }
+        // This waits for the end of an outage, up to the request timeout.
+        var unused = readBacklog();
+      }
+    }
+  }
+
+  private void runCompactor(Predicate selection) {
     try {
       CompactionResult result =
-          createCompactor.apply(catalog.loadTable(name)).runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
+          createCompactor
+              .apply(catalog.loadTable(name), selection)
+              .runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
       rewrittenFileCount += result.removed().fileCount();
       busyPartitionCount = result.deferredPartitionCount();
     } catch (TableNotFoundException | TableDroppedException dropped) {
       // Cleanup erases a dropped table, and rejects a name that never was one.
       busyPartitionCount = 0;
     }
-    return readBacklog().erasableSequence();
   }
 
   private boolean awaitErasure(long sequence) throws InterruptedException {
     boolean isErased = eraseThrough(sequence);
     Stopwatch stopwatch = Stopwatch.createStarted();
-    while (!isErased && stopwatch.elapsed().compareTo(PIN_TIMEOUT) < 0 && !needsUpgrade()) {
+    while (!isErased
+        && stopwatch.elapsed().compareTo(PIN_TIMEOUT) < 0
+        && !hasDelay(ErasureDelay.Cause.FORMAT_VERSION_1)) {
       Thread.sleep(RETRY_DELAY.toMillis());
       isErased = eraseThrough(sequence);
     }
@@ -104,9 +158,8 @@ final class PurgeJob {
     return readBacklog().erasedSequence() >= sequence;
   }
 
-  private boolean needsUpgrade() {
-    return readBacklog().delays().stream()
-        .anyMatch(delay -> delay.cause() == ErasureDelay.Cause.FORMAT_VERSION_1);
+  private boolean hasDelay(ErasureDelay.Cause cause) {
+    return readBacklog().delays().stream().anyMatch(delay -> delay.cause() == cause);
   }
 
   private ErasureBacklog readBacklog() {
@@ -120,6 +173,6 @@ final class PurgeJob {
         deletedObjectCount,
         busyPartitionCount,
         retainedUntil,
-        readBacklog().delays());
+        Stream.concat(readBacklog().delays().stream(), importedFiles.stream()).toList());
   }
 }

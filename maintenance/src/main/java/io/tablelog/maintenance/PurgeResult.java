@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a purge did, and what remains.
  *
  * @param complete whether no object holds a value of the selected rows that were deleted before the
- *     purge, apart from the uncommitted files that {@code delays} names
+ *     purge, apart from the uncommitted and imported files that {@code delays} names
  * @param busyPartitionCount the partitions that other jobs kept from being rewritten
  * @param retainedUntil when the retention stops protecting the last of those values; null if the
  *     purge waited for that time

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.client.Catalog;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +129,47 @@ class MaintenanceWorkerTest extends WarehouseTest {
 
     waitUntil(() -> IntStream.range(0, 4).allMatch(partition -> listFiles(partition).size() < 25));
     assertExpectedRows();
+  }
+
+  @Test
+  void compactsAnIdlePartitionOfATableThatIsBeingWritten() {
+    appendFiles(0, 5, 1);
+    Catalog later = openCatalog(Duration.ofDays(1));
+    table = later.loadTable("t");
+    appendFiles(1, 2, 1);
+
+    var unused =
+        engine
+            .createCompactor(table, CompactionOptions.DEFAULT.withScope(CompactionScope.DUE))
+            .runPass();
+
+    assertThat(listFiles(0)).hasSize(1);
+    assertThat(listFiles(1)).hasSize(2);
+  }
+
+  @Test
+  void compactsOtherPartitionsDespiteADamagedPuffinObjectOfMany() {
+    engine
+        .appendRows(
+            table,
+            RowSource.ofRows(
+                IntStream.range(0, 110 * 10)
+                    .mapToObj(index -> List.of(index % 10, index / 10))
+                    .toList()))
+        .commitWithoutBatchId();
+    engine.deleteRows(table, "id = 0").commitWithoutBatchId();
+    table
+        .getObjectStore()
+        .putObject(listFiles(0).get(0).findDeletionVector().orElseThrow().path(), new byte[1])
+        .join();
+    appendFiles(1000, 2, 1);
+
+    assertThatThrownBy(
+            engine.createCompactor(table, CompactionOptions.DEFAULT.withScope(CompactionScope.ALL))
+                ::runPass)
+        .isInstanceOf(IncompleteCompactionException.class);
+
+    assertThat(listFiles(1000)).hasSize(1);
   }
 
   private MaintenanceStatus runOnce(Duration clockOffset) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -18,7 +19,7 @@ import io.tablelog.jobs.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,15 +58,20 @@ abstract class WarehouseTest {
 
   /** Opens the warehouse for a client whose wall clock is {@code clockOffset} ahead. */
   Catalog openCatalog(Duration clockOffset) {
+    return openCatalog(
+        Catalog.builder().setWarehouse(directory.toString()),
+        InstantSource.offset(InstantSource.system(), clockOffset));
+  }
+
+  Catalog openCatalog(CatalogBuilder builder, InstantSource clock) {
     Scheduler scheduler =
         Reflection.newProxy(
             Scheduler.class,
             (proxy, method, arguments) ->
                 method.getName().equals("getWallTime")
-                    ? Instant.now().plus(clockOffset)
+                    ? clock.instant()
                     : method.invoke(SystemScheduler.getInstance(), arguments));
-    Catalog opened =
-        Catalog.builder().setWarehouse(directory.toString()).setScheduler(scheduler).build();
+    Catalog opened = builder.setScheduler(scheduler).build();
     closer.register(opened::close);
     return opened;
   }

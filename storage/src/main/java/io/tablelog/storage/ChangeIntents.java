@@ -75,6 +75,11 @@ final class ChangeIntents {
     }
   }
 
+  /** Returns whether {@code entry} is the intent of a deletion that has taken effect. */
+  static boolean holdsDeletedFile(Path entry) {
+    return Files.exists(entry.resolve(DELETED_FILE_NAME));
+  }
+
   /** Deletes a staged file or an intent, if it exists. */
   static void deleteStagingEntry(Path entry) throws IOException {
     if (Files.isDirectory(entry)) {

@@ -90,7 +90,7 @@ final class DirectoryLister {
       if (attributes.isDirectory()) {
         candidates.addAll(listChildKeys(key + "/"));
       } else if (attributes.isRegularFile() && ObjectKeys.ORDER.compare(key, startAfter) > 0) {
-        objects.add(describeFile(key, attributes));
+        objects.add(describeFile(key, root.resolve(key), attributes));
       }
     }
     return objects;
@@ -108,8 +108,9 @@ final class DirectoryLister {
     return names;
   }
 
-  static ObjectInfo describeFile(String key, BasicFileAttributes attributes) {
-    return new ObjectInfo(key, attributes.size(), attributes.lastModifiedTime().toInstant());
+  static ObjectInfo describeFile(String key, Path file, BasicFileAttributes attributes) {
+    return new ObjectInfo(
+        key, attributes.size(), CreationTimes.resolveTime(file, attributes.lastModifiedTime()));
   }
 
   private List<String> listChildKeys(String directory) throws IOException {

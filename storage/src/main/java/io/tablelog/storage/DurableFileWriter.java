@@ -2,6 +2,7 @@ package io.tablelog.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ final class DurableFileWriter {
   static final String STAGING_DIRECTORY = ".tablelog-staging";
 
   private static final Duration ABANDONED_FILE_AGE = Duration.ofDays(1);
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
+  private static final String CREATED_FILE_PREFIX = "create-";
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final long BACKOFF_NANOS_PER_ATTEMPT = Duration.ofMillis(1).toNanos();
 
@@ -38,6 +41,7 @@ final class DurableFileWriter {
   private final Path stagingDirectory;
   private final ChangeIntents intents;
   private volatile boolean initialized;
+  private volatile long nextSweepNanos = System.nanoTime();
 
   DurableFileWriter(Path root, DirectoryLister lister) {
     this.lister = lister;
@@ -50,11 +54,16 @@ final class DurableFileWriter {
   boolean createFile(Path target, Content content) throws IOException {
     return writeFile(
         target,
-        content,
+        CREATED_FILE_PREFIX,
+        path -> {
+          content.writeTo(path);
+          CreationTimes.setPlaceholder(path);
+        },
         stagedFile -> {
           try {
             // Unlike a rename, a hard link fails atomically when the target exists.
             Files.createLink(target, stagedFile);
+            CreationTimes.replacePlaceholder(target);
             return true;
           } catch (FileAlreadyExistsException e) {
             if (Files.isDirectory(target)) {
@@ -69,6 +78,7 @@ final class DurableFileWriter {
   boolean replaceFile(Path target, Content content) throws IOException {
     return writeFile(
         target,
+        /* namePrefix= */ "",
         content,
         stagedFile -> {
           intents.replaceFile(target, stagedFile);
@@ -84,12 +94,16 @@ final class DurableFileWriter {
     // The first check avoids revoking other changes, and creating directories, without need.
     return condition.runOperation()
         && writeFile(
-            target, content, stagedFile -> intents.replaceFileIf(target, stagedFile, condition));
+            target,
+            /* namePrefix= */ "",
+            content,
+            stagedFile -> intents.replaceFileIf(target, stagedFile, condition));
   }
 
   /** Deletes {@code target} if it exists. The caller synchronizes its directory. */
   void deleteFile(Path target) throws IOException {
     initializeRoot();
+    deleteAbandonedFiles();
     var unused = retryChange(() -> intents.deleteFile(target));
   }
 
@@ -116,9 +130,11 @@ final class DurableFileWriter {
     }
   }
 
-  private boolean writeFile(Path target, Content content, Publisher publisher) throws IOException {
+  private boolean writeFile(Path target, String namePrefix, Content content, Publisher publisher)
+      throws IOException {
     initializeRoot();
-    Path stagedFile = stagingDirectory.resolve(UUID.randomUUID().toString());
+    deleteAbandonedFiles();
+    Path stagedFile = stagingDirectory.resolve(namePrefix + UUID.randomUUID());
     try {
       content.writeTo(stagedFile);
       syncPath(stagedFile);
@@ -164,23 +180,37 @@ final class DurableFileWriter {
         directory = directory.getParent()) {
       syncPath(directory);
     }
-    deleteAbandonedFiles();
     initialized = true;
   }
 
+  /**
+   * What killed processes leave may hold erased rows, so a running process keeps looking for it.
+   */
   private void deleteAbandonedFiles() throws IOException {
+    if (System.nanoTime() - nextSweepNanos < 0) {
+      return;
+    }
+    nextSweepNanos = System.nanoTime() + SWEEP_INTERVAL.toNanos();
     Instant cutoff = Instant.now().minus(ABANDONED_FILE_AGE);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(stagingDirectory)) {
       for (Path file : files) {
         try {
-          if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
+          if (hasTakenEffect(file)
+              || CreationTimes.resolveTime(file, Files.getLastModifiedTime(file))
+                  .isBefore(cutoff)) {
             ChangeIntents.deleteStagingEntry(file);
           }
-        } catch (NoSuchFileException ignored) {
-          // Its writer has published it.
+        } catch (NoSuchFileException | AccessDeniedException ignored) {
+          // Its writer has published it, or is another user.
         }
       }
     }
+  }
+
+  private static boolean hasTakenEffect(Path entry) throws IOException {
+    return entry.getFileName().toString().startsWith(CREATED_FILE_PREFIX)
+        ? (int) Files.getAttribute(entry, "unix:nlink") > 1
+        : ChangeIntents.holdsDeletedFile(entry);
   }
 
   private static void syncPath(Path path) throws IOException {

@@ -61,7 +61,8 @@ public final class LocalObjectStore implements ObjectStore {
                 (channel, attributes) ->
                     new StoredObject(
                         Channels.newInputStream(channel).readAllBytes(),
-                        attributes.lastModifiedTime().toInstant())));
+                        CreationTimes.resolveTime(
+                            root.resolve(key), attributes.lastModifiedTime()))));
   }
 
   @Override
@@ -88,7 +89,9 @@ public final class LocalObjectStore implements ObjectStore {
         key,
         () ->
             readObject(
-                key, (channel, attributes) -> DirectoryLister.describeFile(key, attributes)));
+                key,
+                (channel, attributes) ->
+                    DirectoryLister.describeFile(key, root.resolve(key), attributes)));
   }
 
   @Override

@@ -31,6 +31,7 @@ final class ErasureModel {
 
   private long retentionVersion = 1;
   private long baselineSequence;
+  private boolean hasLostBaseline;
   private int baselineVersion;
   private long sweptSequence;
   private int redactedCount;
@@ -121,6 +122,11 @@ final class ErasureModel {
     }
   }
 
+  /** Allows later baselines to lack the statistics that only the lost one held. */
+  void recordBaselineLoss() {
+    hasLostBaseline = true;
+  }
+
   private void checkBaseline(Baseline baseline) {
     baselineSequence = baseline.getSequence();
     long number = stored.readLogObject(baselineSequence).body().getVersion();
@@ -131,7 +137,9 @@ final class ErasureModel {
     List<DataFile> files = stored.readBaseline(baseline);
     loop.checkInvariant(
         files.size() == version.files().size()
-            && files.stream().allMatch(file -> version.hasFile(file) && !file.omitsStatistics()),
+            && files.stream()
+                .allMatch(
+                    file -> version.hasFile(file) && (hasLostBaseline || !file.omitsStatistics())),
         "erasure: the baseline differs from its version",
         number);
   }

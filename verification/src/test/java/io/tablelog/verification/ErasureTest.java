@@ -3,6 +3,7 @@ package io.tablelog.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.Change;
 import io.tablelog.client.Committed;
@@ -15,6 +16,10 @@ import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.ExportReference;
+import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.testing.ObjectText;
@@ -24,6 +29,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest extends ScenarioTest {
   private static final String SECRET = "secret-value";
@@ -303,6 +310,215 @@ class ErasureTest extends ScenarioTest {
     runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
 
     assertThat(loop.awaitResult(cluster.verifyTable(startClient())).problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void repairsTheBaselineOfARetainedVersionInADefaultPass(int lostObjectIndex) {
+    appendAndClose("a");
+    appendAndClose("b");
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+    loop.advanceTime(Duration.ofDays(7).plusHours(1));
+    deleteRows("a");
+    loop.advanceTime(Duration.ofDays(2));
+    deleteRows("b");
+    appendAndClose("c");
+    long oldestVersion = runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion();
+    String prefix = StoredTable.PREFIX + Baselines.KEY_PREFIX;
+    storage
+        .objects
+        .deleteObjects(List.of(prefix + storage.listKeys(prefix).get(lostObjectIndex)))
+        .join();
+    model.erasure.recordBaselineLoss();
+
+    assertThat(runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion()).isEqualTo(oldestVersion);
+
+    checkRetainedVersions();
+    String metadata = StoredTable.PREFIX + Upload.METADATA_PREFIX;
+    storage
+        .objects
+        .deleteObjects(Lists.transform(storage.listKeys(metadata), key -> metadata + key))
+        .join();
+    assertThat(loop.awaitResult(startClient().getEngine().writeCheckpoint())).isTrue();
+    loop.advanceTime(Duration.ofDays(6));
+    assertThat(runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion())
+        .isEqualTo(oldestVersion + 1);
+  }
+
+  @Test
+  void deletesTheUploadOfAWriterThatWasPausedFor27DaysByTheDeadline() {
+    DataFile file = appendAndClose(SECRET);
+    deleteRows(SECRET);
+
+    for (int day = 1; day < 30; day++) {
+      loop.advanceTime(Duration.ofDays(1));
+      if (day > 7) {
+        runCleanup(CleanupOptions.DEFAULT);
+      }
+      if (day == 23 || day == 27) {
+        assertThat(listKeysWithSecret()).isEmpty();
+        storage
+            .objects
+            .putObject(StoredTable.PREFIX + file.getPath(), SECRET.getBytes(StandardCharsets.UTF_8))
+            .join();
+      }
+    }
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 365})
+  void erasesTheLastCommitOfAWriterWhoseClockIsAhead(int errorDays) {
+    appendAndClose(SECRET);
+    CheckedTable writer = openTable();
+    RewriteJob job =
+        prepareRewrite(writer, RewriteJob.Plan.createDeletion(RowFilter.matchTag(SECRET)));
+    writer.client.node().clockOffset = Duration.ofDays(errorDays);
+    loop.awaitResult(job.commitBatch(createBatchId(), 0));
+    assertThat(readBacklog().oldestDeadline().orElseThrow())
+        .isBefore(loop.getTrueTime().plus(Duration.ofDays(11)));
+
+    for (int day = 1; day <= 9; day++) {
+      loop.advanceTime(Duration.ofDays(1));
+      runCleanup(CleanupOptions.DEFAULT);
+    }
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void reportsADroppedTableWithALongerRetention() {
+    loop.awaitResult(
+        openTable()
+            .table
+            .alterTable(List.of(SchemaChange.setProperty(TableProperties.RETENTION, "365d"))));
+    loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
+    assertThat(readBacklog().delays()).isEmpty();
+    createTable();
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+
+    assertThat(readBacklog().delays())
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .contains("version 3 dropped is retained until");
+
+    loop.advanceTime(Duration.ofDays(366));
+    runCleanup(CleanupOptions.DEFAULT);
+    assertThat(readBacklog().delays()).isEmpty();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void withdrawsAnExportThatEachNewLeasePinsAgain() {
+    Cluster.Client server = publishExport();
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+    CommitRequest.Builder opening = CommitRequest.newBuilder().setTable(Cluster.TABLE);
+    opening.getLeaseHolderBuilder().setKind(LeaseHolder.Kind.EXPORT);
+    opening
+        .getRecordBuilder()
+        .getOpenLeaseBuilder()
+        .setTimeoutMs(Duration.ofMinutes(70).toMillis());
+
+    for (int loadIndex = 0; loadIndex < 20; loadIndex++) {
+      loop.awaitResult(server.service().submitCommit(opening.build()));
+      loop.advanceTime(Duration.ofMinutes(50));
+      runCleanup(NO_RETENTION);
+    }
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void keepsForeignObjectsBesideDeleteFilesAndInboxSlots() {
+    publishExport();
+    List<String> foreignKeys = List.of("export/deletes/2026-01-31/users.csv", "log/inbox/letter");
+    foreignKeys.forEach(
+        key ->
+            storage
+                .objects
+                .putObject(StoredTable.PREFIX + key, SECRET.getBytes(StandardCharsets.UTF_8))
+                .join());
+    loop.advanceTime(Duration.ofMinutes(1));
+
+    runCleanup(ERASURE.withFullSweep(true));
+
+    assertThat(listKeysWithSecret()).isEqualTo(foreignKeys);
+  }
+
+  @Test
+  void yieldsToACheckpointThatIsPublishedWhileAnotherLoads() {
+    Cluster.Client cleaner = startClient();
+    loop.awaitResult(cleaner.getEngine().confirmHead());
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+    storage.deliveryPolicy =
+        request ->
+            request.node().equals(cleaner.node()) && request.key().contains("/metadata/")
+                ? Delivery.HELD
+                : Delivery.NORMAL;
+    CompletableFuture<Boolean> isPublished =
+        cleaner.getEngine().compactCheckpoint(cleaner.service());
+    loop.advanceTime(Duration.ofSeconds(2));
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+    loop.awaitResult(cleaner.getEngine().confirmHead());
+
+    List.copyOf(heldRequests).forEach(Runnable::run);
+
+    assertThat(loop.awaitResult(isPublished)).isFalse();
+  }
+
+  @Test
+  void continuesAfterAnOutageBelowTheRequestTimeout() {
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+    Cluster.Client cleaner = startClient();
+    interceptOnce(
+        ErasureTest::isRedaction,
+        Delivery.LOST_REQUEST,
+        () -> {
+          storage.unavailable = true;
+          loop.scheduleTask(Duration.ofSeconds(100), () -> storage.unavailable = false);
+        });
+
+    loop.awaitResult(cleaner.catalog().cleanupTable(cleaner.getEngine(), ERASURE));
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void redactsTheOriginalsOfARestoredBackupAgain() {
+    appendAndClose(SECRET);
+    String key =
+        listKeysWithSecret().stream()
+            .filter(name -> name.startsWith("log/0"))
+            .findFirst()
+            .orElseThrow();
+    byte[] original = new StoredTable(storage).readBytes(key);
+    deleteRows(SECRET);
+    runCleanup(ERASURE);
+    storage.objects.putObject(StoredTable.PREFIX + key, original).join();
+    assertThat(loop.awaitResult(cluster.verifyTable(startClient())).problems())
+        .singleElement()
+        .asString()
+        .contains(key);
+
+    runCleanup(ERASURE.withFullSweep(true));
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @CanIgnoreReturnValue
+  private Cluster.Client publishExport() {
+    Cluster.Client server = startClient();
+    while (loop.awaitResult(server.getEngine().confirmHead()).getHeader().getExportsList().stream()
+        .noneMatch(ExportReference::hasRoot)) {
+      loop.awaitResult(new ExportJob(loop, server, Duration.ofSeconds(1)).exportHead());
+    }
+    return server;
   }
 
   private CompletableFuture<Committed> startPausedAppend(CheckedTable writer, Delivery delivery) {

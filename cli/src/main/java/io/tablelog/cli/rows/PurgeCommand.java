@@ -71,7 +71,10 @@ public final class PurgeCommand extends EngineCommand {
         && (result.retainedUntil() == null
             || result.busyPartitionCount() > 0
             || result.delays().stream()
-                .anyMatch(delay -> delay.cause() != ErasureDelay.Cause.UNCOMMITTED_FILES));
+                .anyMatch(
+                    delay ->
+                        delay.cause() != ErasureDelay.Cause.UNCOMMITTED_FILES
+                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES));
   }
 
   private static String describeResult(PurgeResult result) {

@@ -109,6 +109,17 @@ public final class BatchRuns {
     return new RunCompaction(store, writer, limits).writeManifest(manifest, newRecords, rewriteAll);
   }
 
+  /** Reads every index and block, and checks their checksums. */
+  public CompletableFuture<Void> verifyRuns() {
+    return Futures.mapConcurrently(
+            listRuns(manifest),
+            1,
+            run ->
+                Futures.repeatStep(
+                    new RunCursor(store, run.getSegmentsList(), BatchRow.MINIMUM)::advanceRow))
+        .thenAccept(unused -> {});
+  }
+
   /** Lists the runs to search. A merge's inputs and output may both hold a record. */
   private static List<BatchRun> listRuns(BatchMapManifest manifest) {
     List<BatchRun> runs = new ArrayList<>(manifest.getRunsList());

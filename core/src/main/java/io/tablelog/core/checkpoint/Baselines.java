@@ -32,10 +32,28 @@ public final class Baselines {
   /** Writes a baseline of {@code state}, reads all of it back, and returns its manifest. */
   public static CompletableFuture<PartReference> writeBaseline(
       TableState state, PartStore parts, long leaseId) {
+    boolean buildsOnRecoveredBaseline =
+        !state.base().reference().hasManifest()
+            && state.base().manifest().getFiles().getPartsList().stream()
+                .anyMatch(part -> !part.getFiles().hasBody());
+    return writeBaseline(
+        state,
+        state.getVersion(),
+        buildsOnRecoveredBaseline ? PartLayout.ROWS : PartLayout.COLUMNS,
+        parts,
+        leaseId);
+  }
+
+  /**
+   * Like the other form, for a state whose file index has been changed up to {@code indexVersion}.
+   * Only {@link PartLayout#ROWS} can hold files whose statistics are lost.
+   */
+  public static CompletableFuture<PartReference> writeBaseline(
+      TableState state, long indexVersion, PartLayout layout, PartStore parts, long leaseId) {
     PartWriter writer = PartWriter.createPrefixWriter(parts, getKeyPrefix(leaseId));
     return state
         .files()
-        .writeCheckpoint(state.getVersion(), PartLayout.COLUMNS, writer, /* rewriteAll= */ true)
+        .writeCheckpoint(indexVersion, layout, writer, /* rewriteAll= */ true)
         .thenCompose(
             files -> {
               checkState(
@@ -43,7 +61,10 @@ public final class Baselines {
                   "The baseline of sequence=%s does not match the log's file digest",
                   state.getSequence());
               return writer.writePart(
-                  Manifests.describeState(state).setFiles(files).build().toByteArray());
+                  Manifests.describeState(state)
+                      .setFiles(files.toBuilder().setVersion(state.getVersion()))
+                      .build()
+                      .toByteArray());
             })
         .thenCompose(manifest -> verifyParts(manifest, parts).thenApply(unused -> manifest));
   }

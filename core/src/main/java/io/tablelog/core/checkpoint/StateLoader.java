@@ -15,6 +15,7 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.TableState;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,11 @@ public final class StateLoader {
 
   public boolean isDamaged(CheckpointReference checkpoint) {
     return damagedManifestKeys.contains(checkpoint.getManifest().getKey());
+  }
+
+  /** Returns the keys of the parts that have been found damaged, in ascending order. */
+  public List<String> listDamagedParts() {
+    return damagedPartKeys.stream().sorted().toList();
   }
 
   /** Returns the state after the existing log object {@code sequence}, or the empty state for 0. */

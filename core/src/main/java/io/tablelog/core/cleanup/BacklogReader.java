@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
@@ -12,15 +15,40 @@ import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectInfo;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Computes the {@link ErasureBacklog} of one state. It writes nothing. */
-record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedule) {
+record BacklogReader(
+    TableEngine engine,
+    TableState head,
+    ErasureSchedule schedule,
+    Function<TableDefinitionProto, Duration> resolveRetention) {
+  static CompletableFuture<BacklogReader> openReader(TableEngine engine, CleanupOptions options) {
+    return engine
+        .confirmHead()
+        .thenCompose(
+            head ->
+                new DroppedIncarnations(engine)
+                    .findLastDefinition(head.getHeader())
+                    .thenCombine(
+                        StoredRetention.readRetention(engine.getStore()),
+                        (definition, stored) ->
+                            new BacklogReader(
+                                engine,
+                                head,
+                                options.resolveSchedule(definition, stored),
+                                last -> options.resolveRetention(last, stored))));
+  }
+
   CompletableFuture<ErasureBacklog> readBacklog(Optional<Instant> uploadCutoff) {
     Instant cutoff = uploadCutoff.orElseGet(() -> getWallTime().minus(schedule.getPurgeAge()));
     List<Lease> leases = head.getLeases().values().stream().sorted(LeaseIds.OPENING_ORDER).toList();
@@ -32,7 +60,8 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
                     Stream.of(List.of(findFormatDelay()), pins, uploads)
                         .flatMap(List::stream)
                         .flatMap(Optional::stream)
-                        .toList());
+                        .toList())
+            .thenCompose(found -> addDropDelays(head.getHeader(), found));
     return findOldestDeadline()
         .thenCombine(
             delays,
@@ -55,6 +84,47 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
             object -> LogRedaction.getErasableSequence(object) > getErasedSequence())
         .thenCompose(this::readTimestamp)
         .thenApply(time -> Optional.of(time.plus(schedule.getMetadataDeadline())));
+  }
+
+  /**
+   * Versions expire in order, so a longer retention before {@code header} delays all later ones.
+   */
+  private CompletableFuture<List<ErasureDelay>> addDropDelays(
+      TableHeader header, List<ErasureDelay> delays) {
+    return new DroppedIncarnations(engine)
+        .findLastHeader(header)
+        .thenComposeAsync(
+            last ->
+                last.isEmpty()
+                    ? completedFuture(delays)
+                    : findDropDelay(last.get())
+                        .thenCompose(
+                            delay ->
+                                addDropDelays(
+                                    last.get(),
+                                    Stream.concat(delays.stream(), delay.stream()).toList())),
+            engine.getParts().getScheduler());
+  }
+
+  private CompletableFuture<Optional<ErasureDelay>> findDropDelay(TableHeader last) {
+    Duration retention = resolveRetention.apply(last.getDefinition());
+    if (retention.compareTo(schedule.retention()) <= 0) {
+      return completedFuture(Optional.empty());
+    }
+    long dropVersion = last.getVersion() + 1;
+    return LogSearch.findVersion(engine.getLog(), head.getSequence(), dropVersion)
+        .thenCompose(this::readTimestamp)
+        .thenApply(
+            dropTime ->
+                Optional.of(
+                    new ErasureDelay(
+                        ErasureDelay.Cause.DROPPED_TABLE,
+                        0,
+                        "The table %s that version %d dropped is retained until %s, and no later version expires before that"
+                            .formatted(
+                                engine.getName(),
+                                dropVersion,
+                                dropTime.plus(retention).truncatedTo(ChronoUnit.SECONDS)))));
   }
 
   private Optional<ErasureDelay> findFormatDelay() {
@@ -140,7 +210,7 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
         "Lease %d of \"%s\" %s".formatted(lease.getId(), lease.getOwner(), effect));
   }
 
-  private long getErasableSequence() {
+  long getErasableSequence() {
     return head.getHeader().hasErasure()
         ? head.getHeader().getErasure().getErasableSequence()
         : head.getSequence();
@@ -150,11 +220,20 @@ record BacklogReader(TableEngine engine, TableState head, ErasureSchedule schedu
     return ErasureBacklog.getErasedSequence(head.getHeader().getErasure());
   }
 
-  private CompletableFuture<Instant> readTimestamp(long sequence) {
+  /** A timestamp in the future came from a wrong clock, and the store's replaces it. */
+  CompletableFuture<Instant> readTimestamp(long sequence) {
     return engine
         .getLog()
         .readFile(sequence)
-        .thenApply(file -> Instant.ofEpochMilli(file.body().getTimestampMs()));
+        .thenApply(file -> Instant.ofEpochMilli(file.body().getTimestampMs()))
+        .thenCompose(
+            time ->
+                time.isAfter(getWallTime().plus(StoreClock.MAX_SKEW))
+                    ? engine
+                        .getStore()
+                        .headObject(LogFile.getKey(sequence))
+                        .thenApply(object -> object.map(ObjectInfo::lastModified).orElse(time))
+                    : completedFuture(time));
   }
 
   private Instant getWallTime() {

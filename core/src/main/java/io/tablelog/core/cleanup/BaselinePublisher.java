@@ -20,7 +20,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes a baseline and commits it, which is the decision to erase the log up to there. */
-record BaselinePublisher(CleanupContext context) {
+record BaselinePublisher(CleanupContext context, boolean isRepair) {
   private static final String LEASE_OWNER = "baseline";
   private static final Duration LEASE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -42,7 +42,7 @@ record BaselinePublisher(CleanupContext context) {
                 baseline ->
                     leases
                         .openLease(target, HeldLease.Kind.TRANSACTION, LEASE_TIMEOUT)
-                        .thenCompose(lease -> writeAndCommit(baseline, lease)));
+                        .thenCompose(lease -> writeAndCommit(head, baseline, lease)));
     return published
         .exceptionally(failure -> null)
         .thenCompose(unused -> leases.close())
@@ -64,8 +64,9 @@ record BaselinePublisher(CleanupContext context) {
     LogReader log = context.engine().getLog();
     long sequence = horizon.getSequence();
     long erasableSequence = LogRedaction.getErasableSequence(horizon);
+    Baseline previous = head.getHeader().getErasure().getBaseline();
     long previousSequence =
-        head.getHeader().getErasure().getBaseline().getFirstCheckpointSequence();
+        previous.getFirstCheckpointSequence() + (sequence == previous.getSequence() ? 1 : 0);
     return LogSearch.findFirst(
             log,
             head.getSequence(),
@@ -83,12 +84,19 @@ record BaselinePublisher(CleanupContext context) {
                     .setErasedVersion(erasedVersion));
   }
 
-  private CompletableFuture<Void> writeAndCommit(Baseline.Builder baseline, HeldLease lease) {
+  private CompletableFuture<Void> writeAndCommit(
+      TableState head, Baseline.Builder baseline, HeldLease lease) {
     PartStore parts = context.createPrivateParts();
     return context
         .engine()
         .runAtSequence(
             baseline.getSequence(), state -> Baselines.writeBaseline(state, parts, lease.getId()))
+        .exceptionallyCompose(
+            failure ->
+                isRepair && BaselineRecovery.findDamage(failure).isPresent()
+                    ? new BaselineRecovery(context, head)
+                        .writeBaseline(baseline.getSequence(), parts, lease.getId())
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(
             manifest ->
                 context.commitRecord(

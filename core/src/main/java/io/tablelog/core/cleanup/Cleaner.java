@@ -15,6 +15,7 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -32,6 +33,7 @@ public final class Cleaner {
   private final CleanupContext context;
   private final TableEngine engine;
   private final Retention initialRetention;
+  private boolean hasSweptFully;
 
   private Cleaner(CleanupContext context, Retention initialRetention) {
     this.initialRetention = initialRetention;
@@ -102,7 +104,19 @@ public final class Cleaner {
         .thenCompose(
             policy ->
                 ExportErasure.revokeExpiredExports(context, state, policy)
-                    .thenCompose(head -> cleanTable(head, policy)));
+                    .thenCompose(head -> cleanTable(head, policy))
+                    .exceptionallyCompose(failure -> repairAndFail(failure, policy)));
+  }
+
+  /** A sweep can need the baseline before the pass has checked it. The caller then tries again. */
+  private CompletableFuture<CleanupResult> repairAndFail(
+      Throwable failure, RetentionPolicy policy) {
+    Optional<DamagedPartException> damage = BaselineRecovery.findDamage(failure);
+    return damage.isEmpty() || context.options().dryRun()
+        ? CompletableFuture.failedFuture(failure)
+        : createEraser(policy)
+            .repairBaseline(/* readsParts= */ true)
+            .thenCompose(unused -> CompletableFuture.failedFuture(damage.get()));
   }
 
   private CompletableFuture<CleanupResult> cleanTable(TableState state, RetentionPolicy policy) {
@@ -130,7 +144,8 @@ public final class Cleaner {
     return retention.thenCompose(
         retained -> {
           context.deleter().countExpiredLeases(expiry.join().size());
-          return eraseValues(policy)
+          return createEraser(policy)
+              .eraseValues(hasSweptFully)
               .thenCompose(
                   isDone ->
                       isDone
@@ -139,9 +154,9 @@ public final class Cleaner {
         });
   }
 
-  private CompletableFuture<Boolean> eraseValues(RetentionPolicy policy) {
+  private Eraser createEraser(RetentionPolicy policy) {
     CleanupSnapshot snapshot = CleanupSnapshot.of(engine.findState().orElseThrow());
-    return new Eraser(context, policy.schedule(), snapshot).eraseValues();
+    return new Eraser(context, policy.schedule(), snapshot);
   }
 
   private CompletableFuture<CleanupSnapshot> advanceRetentionAtHead() {
@@ -200,7 +215,11 @@ public final class Cleaner {
         .thenCompose(unused -> new ExportSweep(context, snapshot).sweepExports())
         .thenCompose(
             unused ->
-                finishSweep(requireNonNull(last.get()), policy.schedule().getFullSweepInterval()));
+                finishSweep(
+                    requireNonNull(last.get()),
+                    policy
+                        .schedule()
+                        .getFullSweepInterval(engine.getLog().getBaseline().hasManifest())));
   }
 
   /** Yields false without a sweep if {@code leaseWork} ends within the interval. */
@@ -245,6 +264,8 @@ public final class Cleaner {
       // A late upload, or an object that a sweep kept by chance, must leave an idle table too.
       fullSweep = sweep.fullSweep().sweepIfDue(fullSweepInterval);
     }
-    return fullSweep.thenApply(unused -> sweep.retention());
+    return fullSweep
+        .thenRun(() -> hasSweptFully |= sweep.fullSweep().hasSwept())
+        .thenApply(unused -> sweep.retention());
   }
 }

@@ -48,6 +48,9 @@ final class Eraser {
   private CleanupSnapshot snapshot;
   private boolean isPreempted;
 
+  /** The lease of the baseline in which this pass has found damage, or 0. */
+  private long damagedLeaseId;
+
   Eraser(CleanupContext context, ErasureSchedule schedule, CleanupSnapshot snapshot) {
     this.context = context;
     this.schedule = schedule;
@@ -58,25 +61,64 @@ final class Eraser {
   }
 
   /**
-   * Does the work that is due, and sends no request if there is none. Yields false if it stopped at
-   * the end of its time slice.
+   * Checks the baseline, and does the work that is due. Yields false if it stopped at the end of
+   * its time slice.
    */
-  CompletableFuture<Boolean> eraseValues() {
+  CompletableFuture<Boolean> eraseValues(boolean readsBaseline) {
     if (context.options().dryRun() || !snapshot.state().getHeader().hasErasure()) {
       return completedFuture(true);
     }
-    return continueRound()
+    long redactedSequence = snapshot.getErasure().getProgress().getRedactedSequence();
+    return repairBaseline(readsBaseline)
+        .thenCompose(unused -> isPreempted ? completedFuture(null) : continueRound())
         .thenCompose(
             unused ->
                 isPreempted
                     ? completedFuture(null)
-                    : isBaselineDamaged()
-                        .thenCompose(isDamaged -> startRoundIfDue(isDamaged, MAX_ATTEMPT_COUNT)))
+                    : startRoundIfDue(/* isRepair= */ false, MAX_ATTEMPT_COUNT))
+        .thenCompose(
+            unused ->
+                context.options().fullSweep() && !isPreempted
+                    ? new LogRedactor(context).redactRestoredObjects(redactedSequence)
+                    : completedFuture(null))
+        .thenCompose(unused -> requireRepair())
         .thenApply(unused -> !isPreempted);
   }
 
+  /** Replaces the baseline if it is damaged, while a checkpoint can still provide a new one. */
+  CompletableFuture<Void> repairBaseline(boolean readsParts) {
+    return new BaselineRecovery(context, snapshot.state())
+        .isDamaged(readsParts)
+        .thenCompose(
+            isDamaged -> {
+              if (!isDamaged) {
+                return completedFuture(null);
+              }
+              damagedLeaseId = snapshot.getErasure().getBaseline().getLeaseId();
+              return readHead()
+                  .thenCompose(unused -> startRoundIfDue(/* isRepair= */ true, MAX_ATTEMPT_COUNT));
+            });
+  }
+
+  private boolean hasDamagedBaseline() {
+    return damagedLeaseId != 0
+        && damagedLeaseId == snapshot.getErasure().getBaseline().getLeaseId();
+  }
+
+  private CompletableFuture<Void> requireRepair() {
+    return hasDamagedBaseline()
+        ? failedFuture(
+            new IllegalStateException(
+                "The baseline of table %s is damaged and cannot be written again yet. Restore %s from a backup, or run cleanup again once version %d has expired"
+                    .formatted(
+                        context.tableName(),
+                        Baselines.getKeyPrefix(damagedLeaseId),
+                        Math.max(1, snapshot.retention().getVersion()))))
+        : completedFuture(null);
+  }
+
   private CompletableFuture<Void> startRoundIfDue(boolean isRepair, int remainingAttemptCount) {
-    if (remainingAttemptCount == 0) {
+    if (remainingAttemptCount == 0 || (isRepair && !hasDamagedBaseline())) {
       return completedFuture(null);
     }
     Supplier<CompletableFuture<Void>> nextAttempt =
@@ -93,14 +135,14 @@ final class Eraser {
               }
               return horizon.isEmpty()
                   ? completedFuture(null)
-                  : startRound(horizon.get(), nextAttempt);
+                  : startRound(horizon.get(), isRepair, nextAttempt);
             });
   }
 
   /** A concurrent pass can delete the checkpoint or the log objects from which this one reads. */
   private CompletableFuture<Void> startRound(
-      LogObject horizon, Supplier<CompletableFuture<Void>> nextAttempt) {
-    return new BaselinePublisher(context)
+      LogObject horizon, boolean isRepair, Supplier<CompletableFuture<Void>> nextAttempt) {
+    return new BaselinePublisher(context, isRepair)
         .publishBaseline(snapshot.state(), horizon)
         .thenCompose(unused -> readHead())
         .thenCompose(unused -> continueRound())
@@ -129,7 +171,7 @@ final class Eraser {
     return LogSearch.findVersion(log, horizonLimit, oldestVersion + 1)
         .thenCompose(
             next ->
-                next - 1 <= erasure.getBaseline().getSequence()
+                next - 1 < erasure.getBaseline().getSequence() + (isRepair ? 0 : 1)
                     ? completedFuture(Optional.empty())
                     : log.readFile(next - 1)
                         .thenApply(
@@ -207,19 +249,6 @@ final class Eraser {
             .minus(schedule.retention())
             .compareTo(schedule.getRoundInterval())
         >= 0;
-  }
-
-  /** A full sweep checks the baseline, while a checkpoint can still provide a new one. */
-  private CompletableFuture<Boolean> isBaselineDamaged() {
-    if (!context.options().fullSweep() || !snapshot.getErasure().hasBaseline()) {
-      return completedFuture(false);
-    }
-    return Futures.recoverFailure(
-        Baselines.verifyParts(
-                snapshot.getErasure().getBaseline().getManifest(), context.engine().getParts())
-            .thenApply(unused -> false),
-        DamagedPartException.class,
-        damage -> completedFuture(true));
   }
 
   private boolean isRoundOver() {

@@ -32,17 +32,8 @@ public record ErasureBacklog(
    */
   public static CompletableFuture<ErasureBacklog> readBacklog(
       TableEngine engine, CleanupOptions options, Optional<Instant> uploadCutoff) {
-    return engine
-        .confirmHead()
-        .thenCompose(
-            head ->
-                new DroppedIncarnations(engine)
-                    .findLastDefinition(head.getHeader())
-                    .thenCombine(
-                        StoredRetention.readRetention(engine.getStore()), options::resolveSchedule)
-                    .thenCompose(
-                        schedule ->
-                            new BacklogReader(engine, head, schedule).readBacklog(uploadCutoff)));
+    return BacklogReader.openReader(engine, options)
+        .thenCompose(reader -> reader.readBacklog(uploadCutoff));
   }
 
   /** Returns the number of log objects that erasure has yet to pass. */

@@ -3,7 +3,7 @@ package io.tablelog.core.cleanup;
 /**
  * Something that keeps values stored beyond the retention, and that erasure never overrides.
  *
- * @param leaseId 0 for {@link Cause#FORMAT_VERSION_1}
+ * @param leaseId 0 unless a lease is the cause
  */
 public record ErasureDelay(Cause cause, long leaseId, String message) {
   /** What delays erasure. */
@@ -13,6 +13,13 @@ public record ErasureDelay(Cause cause, long leaseId, String message) {
     /** A transaction pins a version that would otherwise have expired. */
     PIN,
     /** An open lease protects objects that no commit has used. They may copy deleted rows. */
-    UNCOMMITTED_FILES
+    UNCOMMITTED_FILES,
+    /** An earlier table with the same name has a longer retention, which has not ended. */
+    DROPPED_TABLE,
+    /**
+     * Imported files may hold the rows, and only their owner can delete them. Only a purge reports
+     * this.
+     */
+    IMPORTED_FILES
   }
 }

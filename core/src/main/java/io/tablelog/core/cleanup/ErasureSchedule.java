@@ -53,9 +53,13 @@ public record ErasureSchedule(Duration deadline, Duration retention) {
     return getShare().dividedBy(ROUNDS_PER_SHARE);
   }
 
-  /** Returns the time between the full sweeps that delete the late writes of paused processes. */
-  Duration getFullSweepInterval() {
-    return Comparators.min(getShare(), Duration.ofDays(1)).multipliedBy(SHARES_PER_FULL_SWEEP);
+  /**
+   * Returns the time between the full sweeps that delete the late writes of paused processes. If
+   * the table {@code hasBaseline}, those may copy rows whose deadline is near.
+   */
+  Duration getFullSweepInterval(boolean hasBaseline) {
+    return Comparators.min(getShare(), Duration.ofDays(1))
+        .multipliedBy(hasBaseline ? 1 : SHARES_PER_FULL_SWEEP);
   }
 
   private Duration getShare() {

@@ -40,7 +40,9 @@ record ErasureSweep(CleanupContext context, CleanupSnapshot snapshot) {
     return new ExpiredVersionSweep(context, snapshot, fullSweep)
         .sweepVersions()
         .thenCompose(unused -> new ClosedLeaseSweep(context, snapshot).sweepLeases())
-        .thenCompose(unused -> new ExportSweep(context, snapshot).sweepExports())
+        .thenCompose(
+            unused ->
+                new ExportSweep(context, snapshot).sweepExports(/* includesDeleteFiles= */ true))
         .thenCompose(
             unused ->
                 new ExportErasure(context, getBaseline().getErasedVersion())

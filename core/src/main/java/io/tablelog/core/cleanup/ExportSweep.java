@@ -8,6 +8,7 @@ import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.Exports;
@@ -31,14 +32,20 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
   /** A running server updates an export within minutes of a commit. */
   private static final Duration ABANDONMENT_AGE = Duration.ofDays(1);
 
+  /** The holder of a new lease replaces an outdated export within this time, unless it cannot. */
+  private static final Duration REPLACEMENT_TIMEOUT = Duration.ofMinutes(30);
+
   CompletableFuture<Void> sweepExports() {
+    return sweepExports(context.options().fullSweep());
+  }
+
+  CompletableFuture<Void> sweepExports(boolean includesDeleteFiles) {
     TableHeader header = snapshot.state().getHeader();
     if (header.getExportLeaseTimestampMs() == 0 && header.getExportsCount() == 0) {
       return completedFuture(null);
     }
     return CleanupContext.runInOrder(Exports.ICEBERG_FORMATS, this::sweepFormat)
-        .thenCompose(
-            unused -> context.options().fullSweep() ? sweepDeleteFiles() : completedFuture(null));
+        .thenCompose(unused -> includesDeleteFiles ? sweepDeleteFiles() : completedFuture(null));
   }
 
   private CompletableFuture<Void> sweepFormat(int icebergFormat) {
@@ -56,6 +63,7 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
                 CompletableFuture.allOf(
                     deleteUnusedObjects(objects, Exports.getExport(oldestExports, icebergFormat)),
                     withdrawIfAbandoned(objects, current),
+                    withdrawIfStalled(current),
                     withdrawIfDamaged(objects, current)));
   }
 
@@ -111,11 +119,42 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
     boolean isAbandoned =
         current.hasRoot()
             ? current.getVersion() < snapshot.retention().getVersion()
-                && current.getTimestampMs() < cutoff.toEpochMilli()
+                && isOlderThan(current.getTimestampMs(), ABANDONMENT_AGE)
             : objects.stream()
                 .filter(object -> getGeneration(object) == current.getGeneration() + 1)
                 .anyMatch(object -> object.lastModified().isBefore(cutoff));
     return isAbandoned ? withdrawExport(current) : completedFuture(false);
+  }
+
+  /**
+   * Each new lease pins the version of an export that nobody replaces, so that it never expires.
+   */
+  private CompletableFuture<?> withdrawIfStalled(ExportReference current) {
+    if (!current.hasRoot() || current.getVersion() == snapshot.state().getVersion()) {
+      return completedFuture(false);
+    }
+    List<Long> openingSequences =
+        snapshot.state().getLeases().values().stream()
+            .filter(lease -> lease.getPinnedExportsList().contains(current))
+            .map(Lease::getOpenedSequence)
+            .toList();
+    return Futures.mapConcurrently(
+            openingSequences, CleanupContext.CONCURRENCY, context.engine().getLog()::readFile)
+        .thenApply(
+            openings ->
+                openings.stream()
+                    .map(LogFile::body)
+                    .anyMatch(
+                        opening ->
+                            opening.getVersion() > current.getVersion()
+                                && isOlderThan(opening.getTimestampMs(), REPLACEMENT_TIMEOUT)))
+        .thenCompose(isStalled -> isStalled ? withdrawExport(current) : completedFuture(false));
+  }
+
+  /** A timestamp far in the future came from a wrong clock, and must not postpone erasure. */
+  private boolean isOlderThan(long timestampMs, Duration age) {
+    return Math.abs(context.scheduler().getWallTime().toEpochMilli() - timestampMs)
+        > age.toMillis();
   }
 
   /** Servers never read their manifests, so they would keep listing one that the store has lost. */
@@ -162,7 +201,9 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
                     : listObjects(ExportKeys.DELETES_PREFIX + directory + "/"))
         .thenApply(
             objects ->
-                objects.stream().collect(Collectors.toMap(ObjectInfo::key, ObjectInfo::byteCount)))
+                objects.stream()
+                    .filter(object -> ExportKeys.isDeleteFile(object.key()))
+                    .collect(Collectors.toMap(ObjectInfo::key, ObjectInfo::byteCount)))
         .thenCompose(sizes -> context.deleter().deleteObjects(ObjectDeleter.Kind.ORPHAN, sizes));
   }
 

@@ -59,6 +59,10 @@ final class FullSweep {
         .thenCompose(last -> last.isBefore(dueBefore) ? sweepThrough(0) : completedFuture(null));
   }
 
+  boolean hasSwept() {
+    return sweptVersion >= 0;
+  }
+
   /** A time in the future came from a wrong clock, and must not postpone any sweep. */
   private CompletableFuture<Instant> readLastSweepTime() {
     Instant latestTime = context.scheduler().getWallTime().plus(StoreClock.MAX_SKEW);

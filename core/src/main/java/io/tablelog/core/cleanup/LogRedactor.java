@@ -6,7 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.index.StagedRedaction;
 import io.tablelog.core.log.CorruptLogException;
+import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogPacks;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
@@ -24,6 +27,8 @@ import java.util.stream.LongStream;
  */
 final class LogRedactor {
 
+  private static final int MAX_SAMPLE_COUNT = 2048;
+
   private final ObjectStore store;
   private final PartStore parts;
 
@@ -39,6 +44,42 @@ final class LogRedactor {
             CleanupContext.CONCURRENCY,
             sequence -> redactObject(sequence, /* mayReplace= */ true))
         .thenAccept(unused -> {});
+  }
+
+  /**
+   * Redacts the objects up to {@code redactedSequence} again if a restored backup has brought back
+   * an original. It does so for a whole range of objects, so a sample of a long log finds it.
+   */
+  CompletableFuture<Void> redactRestoredObjects(long redactedSequence) {
+    long step = redactedSequence / MAX_SAMPLE_COUNT + 1;
+    long offset = step == 1 ? 0 : Math.floorMod(parts.getScheduler().nextRandomLong(), step);
+    LogReader uncached = new LogReader("", store, new LogCache(0));
+    return Futures.mapConcurrently(
+            LongStream.iterate(
+                    redactedSequence - offset,
+                    sequence -> sequence > 0,
+                    sequence -> sequence - step)
+                .boxed()
+                .toList(),
+            CleanupContext.CONCURRENCY,
+            sequence ->
+                uncached.readFile(sequence).thenApply(file -> LogRedaction.hasValues(file.body())))
+        .thenCompose(
+            results ->
+                results.contains(true) ? redactLog(redactedSequence) : completedFuture(null));
+  }
+
+  /** The packs come first, because only an original log object makes a later pass repeat this. */
+  private CompletableFuture<Void> redactLog(long lastSequence) {
+    return LogPacks.clearPacks(store, lastSequence)
+        .thenCompose(
+            unused ->
+                CleanupContext.runInOrder(
+                    LongStream.iterate(
+                            0, start -> start < lastSequence, start -> start + MAX_SAMPLE_COUNT)
+                        .boxed()
+                        .toList(),
+                    start -> redactRange(start, Math.min(lastSequence, start + MAX_SAMPLE_COUNT))));
   }
 
   private CompletableFuture<Void> redactObject(long sequence, boolean mayReplace) {

@@ -3,6 +3,8 @@ package io.tablelog.core.cleanup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.runtime.LazyValues;
@@ -27,6 +29,8 @@ final class StoreClock {
   private final long headSequence;
   private final Supplier<CompletableFuture<Instant>> confirmedTime =
       LazyValues.memoizeResult(this::confirmTime);
+  private final Supplier<CompletableFuture<Boolean>> appendedObject =
+      LazyValues.memoizeResult(this::appendLogObject);
 
   StoreClock(CleanupContext context, long headSequence) {
     this.context = context;
@@ -54,10 +58,29 @@ final class StoreClock {
    * clock was behind when it stamped the object.
    */
   CompletableFuture<Boolean> isOldByBothTimestamps(long sequence, Duration age) {
+    return isOldByBothTimestamps(sequence, 1, age);
+  }
+
+  /** A later object that is old shows that the writer's clock was ahead. */
+  private CompletableFuture<Boolean> isOldByBothTimestamps(long sequence, long step, Duration age) {
+    long laterSequence = Math.min(sequence + step, headSequence);
     return isOld(sequence, age)
         .thenCompose(
             old ->
-                old ? compareAge(sequence, 1, age, this::readWriterTime) : completedFuture(false));
+                old
+                    ? compareAge(sequence, 1, age, this::readWriterTime)
+                        .thenCompose(
+                            agrees ->
+                                agrees || laterSequence == sequence
+                                    ? completedFuture(agrees)
+                                    : isOldByBothTimestamps(laterSequence, 2 * step, age))
+                    : completedFuture(false));
+  }
+
+  /** Gives later passes over an idle table an object whose timestamps bound those of the head. */
+  private CompletableFuture<Boolean> appendLogObject() {
+    return context.commitRecord(
+        LogRecord.newBuilder().setRecordCleanup(CleanupProgress.getDefaultInstance()));
   }
 
   private CompletableFuture<Boolean> compareAge(
@@ -76,7 +99,7 @@ final class StoreClock {
                         time ->
                             laterSequence > sequence
                                 ? compareAge(laterSequence, 2 * step, age, timestamps)
-                                : completedFuture(false));
+                                : appendedObject.get().thenApply(isAccepted -> false));
               }
               return hasElapsed(timestamp, localTime, age)
                   ? confirmedTime.get().thenApply(time -> hasElapsed(timestamp, time, age))

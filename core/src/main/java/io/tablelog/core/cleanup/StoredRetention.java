@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The longest retention that anybody has chosen for a table. A pass without a retention of its own
@@ -17,12 +20,44 @@ import java.util.concurrent.TimeUnit;
  * @param objectCount how often the period has been increased
  */
 public record StoredRetention(int objectCount, Duration period) {
+  private static final String KEY_PREFIX = "retention_";
   private static final StoredRetention INITIAL =
       new StoredRetention(0, CleanupOptions.DEFAULT_RETENTION);
 
   /** Reads the retention of the table whose root is {@code store}. */
   public static CompletableFuture<StoredRetention> readRetention(ObjectStore store) {
     return INITIAL.readSuccessors(store);
+  }
+
+  /** Describes the first object that is damaged, or that a later one proves lost. */
+  public static CompletableFuture<Optional<String>> findDamage(ObjectStore store) {
+    CompletableFuture<Optional<String>> loss =
+        store
+            .listObjects(KEY_PREFIX, "")
+            .thenCompose(
+                page ->
+                    readRetention(store)
+                        .thenApply(
+                            stored ->
+                                page.objects().stream()
+                                    .flatMap(
+                                        object ->
+                                            Stream.ofNullable(
+                                                Longs.tryParse(
+                                                    object.key().substring(KEY_PREFIX.length()))))
+                                    .filter(number -> number > stored.objectCount())
+                                    .findFirst()
+                                    .map(
+                                        number ->
+                                            "Object %s is missing, although %s%d exists"
+                                                .formatted(
+                                                    stored.getSuccessorKey(),
+                                                    KEY_PREFIX,
+                                                    number))));
+    return Futures.recoverFailure(
+        loss,
+        IllegalStateException.class,
+        damage -> completedFuture(Optional.ofNullable(damage.getMessage())));
   }
 
   /** Stores {@code chosenPeriod} unless the stored period is at least as long. */
@@ -58,6 +93,6 @@ public record StoredRetention(int objectCount, Duration period) {
   }
 
   private String getSuccessorKey() {
-    return "retention_" + (objectCount + 1);
+    return KEY_PREFIX + (objectCount + 1);
   }
 }

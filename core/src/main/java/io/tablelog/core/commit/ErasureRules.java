@@ -7,6 +7,7 @@ import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.ErasureProgress;
 import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class ErasureRules {
   static @Nullable Refusal checkBaseline(
       Baseline baseline, TableHeaderOrBuilder header, long headSequence) {
     Baseline current = header.getErasure().getBaseline();
-    if (baseline.getSequence() <= current.getSequence()
+    if (LogReader.BASELINE_ORDER.compare(baseline, current) <= 0
         || baseline.getFirstCheckpointSequence() < current.getFirstCheckpointSequence()) {
       return Refusals.createRefusal(
           Refusal.Reason.SUPERSEDED,

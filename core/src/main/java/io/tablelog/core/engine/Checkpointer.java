@@ -26,7 +26,6 @@ import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -229,7 +228,11 @@ final class Checkpointer {
                                         state,
                                         new Upload(leaseId, uploadNumber.incrementAndGet()),
                                         mode))
-                            .thenCompose(this::publishCheckpoint));
+                            .thenCompose(
+                                written ->
+                                    written
+                                        .map(this::publishCheckpoint)
+                                        .orElse(completedFuture(false))));
     renewUntilDone(leaseId, mode, published);
     return published
         .handle((result, failure) -> Boolean.TRUE.equals(result))
@@ -237,13 +240,23 @@ final class Checkpointer {
             closed -> closed ? published : releaseLease(leaseId).thenCompose(unused -> published));
   }
 
-  private CompletableFuture<PublishCheckpoint> writeParts(
+  /** Yields empty if another writer has published a checkpoint that is not loaded yet. */
+  private CompletableFuture<Optional<PublishCheckpoint>> writeParts(
       TableState state, Upload upload, Mode mode) {
     if (!state.hasCurrentBase() && !loader.isDamaged(state.getHeader().getCheckpoint())) {
-      throw new StorageException("The current checkpoint has not been loaded yet", true);
+      return completedFuture(Optional.empty());
     }
-    return CheckpointWriter.writeCheckpoint(
-        state, new PartWriter(parts, upload), mode == Mode.COMPACTING);
+    // The new checkpoint would inherit a damaged part without reading it.
+    CompletableFuture<Void> verified =
+        mode == Mode.REQUESTED && state.hasCurrentBase()
+            ? state.base().verifyParts()
+            : completedFuture(null);
+    return verified
+        .thenCompose(
+            unused ->
+                CheckpointWriter.writeCheckpoint(
+                    state, new PartWriter(parts, upload), mode == Mode.COMPACTING))
+        .thenApply(Optional::of);
   }
 
   private CompletableFuture<Boolean> publishCheckpoint(PublishCheckpoint publication) {

@@ -6,12 +6,14 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.PartReference;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.index.FileSets;
@@ -19,6 +21,7 @@ import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
@@ -43,6 +46,7 @@ final class TableVerifier {
   private static final int PAGE_BYTE_COUNT = 4 << 20;
   private static final int CACHE_BYTE_COUNT = 64 << 20;
   private static final int IMPORTED_FILE_CONCURRENCY = 64;
+  private static final int STAGED_PART_CONCURRENCY = 8;
 
   /**
    * The size of a data file is exact. That of a Puffin object is at least the end of each vector.
@@ -70,6 +74,10 @@ final class TableVerifier {
   private ControlState replayed = ControlState.EMPTY;
   private Baseline baseline = Baseline.getDefaultInstance();
   private long replayedChecksum;
+
+  /** The last object that must be redacted; 0 once an original has been reported. */
+  private long redactedSequence;
+
   private long version;
   private long sequence;
   private long fileCount;
@@ -123,7 +131,10 @@ final class TableVerifier {
                     missing.stream()
                         .map(CorruptLogException::createForMissingObject)
                         .forEach(failure -> reportProblem(String.valueOf(failure.getMessage()))))
-            .thenCompose(unused -> probe.confirmHead())
+            .thenCompose(unused -> StoredRetention.findDamage(parts.getObjectStore()))
+            .thenAccept(damage -> damage.ifPresent(this::reportProblem))
+            .thenCompose(unused -> LogTruncation.findTruncation(parts.getObjectStore(), probe))
+            .thenAccept(truncation -> truncation.ifPresent(this::reportProblem))
             .thenCompose(unused -> follower.runWithRecovery(this::checkIndex))
             .thenCompose(this::checkLog)
             .thenCompose(unused -> checkDataFiles());
@@ -141,6 +152,7 @@ final class TableVerifier {
   private CompletableFuture<TableState> checkIndex(TableState state) {
     version = state.getVersion();
     sequence = state.getSequence();
+    redactedSequence = state.getHeader().getErasure().getProgress().getRedactedSequence();
     baseline = state.getHeader().getErasure().getBaseline();
     unseenFiles.clear();
     ByteString[] token = {ByteString.EMPTY};
@@ -161,19 +173,59 @@ final class TableVerifier {
                           token[0] = page.resumeToken();
                           return !token[0].isEmpty();
                         }))
+        .thenCompose(
+            unused ->
+                state.hasCurrentBase()
+                    ? state.base().batches().verifyRuns()
+                    : completedFuture(null))
         .thenApply(
             unused -> {
               liveFiles.checkTotals();
               if (loader.isDamaged(state.getHeader().getCheckpoint())) {
-                reportProblem("The current checkpoint is damaged; the next checkpoint replaces it");
+                reportProblem(
+                    "The current checkpoint is damaged in %s; `tablelog checkpoint` replaces it"
+                        .formatted(
+                            Iterables.getFirst(
+                                loader.listDamagedParts(),
+                                state.getHeader().getCheckpoint().getManifest().getKey())));
               }
               return state;
             });
   }
 
   private CompletableFuture<Void> checkLog(TableState state) {
-    long oldestVersion = state.getHeader().getRetention().getVersion();
-    return log.visitRange(1, state.getSequence(), file -> checkObject(file, oldestVersion));
+    // The versions of an earlier incarnation can be neither read nor restored.
+    long oldestVersion =
+        Math.max(state.getHeader().getRetention().getVersion(), state.getHeader().getIncarnation());
+    return log.visitRange(
+        1,
+        state.getSequence(),
+        file ->
+            checkStagedLists(file, state.getHeader().getIncarnation())
+                .thenCompose(unused -> checkObject(file, oldestVersion)));
+  }
+
+  /** The change feed needs the lists of expired versions too. */
+  private CompletableFuture<?> checkStagedLists(LogFile file, long incarnation) {
+    List<PartReference> stagedParts =
+        file.body().getVersion() < incarnation ? List.of() : LogRedaction.listStagedParts(file);
+    return Futures.mapConcurrently(
+        stagedParts,
+        STAGED_PART_CONCURRENCY,
+        part ->
+            Futures.recoverFailure(
+                parts.readPart(part).thenAccept(bytes -> {}),
+                DamagedPartException.class,
+                damage -> reportUnlessRedacted(file, damage)));
+  }
+
+  /** A concurrent redaction of {@code file} deletes its original lists. */
+  private CompletableFuture<Void> reportUnlessRedacted(LogFile file, DamagedPartException damage) {
+    return new LogReader("", parts.getObjectStore(), new LogCache(0))
+        .readFile(file.getSequence())
+        .thenCompose(
+            stored ->
+                stored.body().equals(file.body()) ? reportFailure(damage) : completedFuture(null));
   }
 
   private CompletableFuture<Boolean> checkObject(LogFile file, long oldestVersion) {
@@ -203,6 +255,12 @@ final class TableVerifier {
 
   /** The replay continues from the baseline, whose leases have their predicates. */
   private CompletableFuture<Void> checkRedactableObject(LogFile file) {
+    if (file.getSequence() <= redactedSequence && LogRedaction.hasValues(file.body())) {
+      reportProblem(
+          "Log object %s still has erased values, as after a restore from a backup; `tablelog cleanup --full-sweep` redacts it and any others"
+              .formatted(LogFile.getKey(file.getSequence())));
+      redactedSequence = 0;
+    }
     replayed = StateTransition.replayWithoutDigests(replayed, replayedChecksum, file);
     replayedChecksum = file.checksum();
     if (file.getSequence() < baseline.getSequence()) {
@@ -316,7 +374,7 @@ final class TableVerifier {
         .thenApply(unused -> true);
   }
 
-  private void reportProblem(String problem) {
+  private synchronized void reportProblem(String problem) {
     if (problems.size() < MAXIMUM_PROBLEM_COUNT) {
       problems.add(problem);
     }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The numbered objects through which writers pass requests to the process that is writing the log.
@@ -53,9 +54,14 @@ public final class InboxSlots {
         slots ->
             CompletableFuture.allOf(
                 slots.stream()
+                    .filter(slot -> isSlot(slot.key()))
                     .filter(slot -> slot.byteCount() > 0 && slot.lastModified().isBefore(cutoff))
                     .map(slot -> store.putObject(slot.key(), new byte[0]))
                     .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private static boolean isSlot(String key) {
+    return IntStream.range(0, MAX_SLOT_COUNT).anyMatch(index -> key.equals(PREFIX + index));
   }
 
   private static Optional<InboxSlot> decodeSlot(byte[] bytes) {

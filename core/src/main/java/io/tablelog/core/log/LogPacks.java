@@ -62,6 +62,22 @@ public final class LogPacks {
         .thenAccept(isWritten -> {});
   }
 
+  /**
+   * Yields whether the last pack up to {@code sequence} holds an object after {@code headSequence}.
+   */
+  public static CompletableFuture<Boolean> hasCopyAfter(
+      ObjectStore store, long headSequence, long sequence) {
+    long packEnd = sequence - sequence % OBJECT_COUNT;
+    return packEnd <= headSequence
+        ? completedFuture(false)
+        : store
+            .getObject(getKey(packEnd))
+            .thenApply(
+                pack ->
+                    pack.flatMap(object -> decodeCopy(ByteBuffer.wrap(object.bytes()), packEnd))
+                        .isPresent());
+  }
+
   /** Removes all copies of the objects up to {@code sequence}, and prevents later ones. */
   public static CompletableFuture<Void> clearPacks(ObjectStore store, long sequence) {
     return CompletableFuture.allOf(

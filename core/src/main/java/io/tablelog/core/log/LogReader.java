@@ -8,6 +8,7 @@ import io.tablelog.core.format.LogObject;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads one table's log objects through a cache. Absence is never cached. Thread-safe. */
 public final class LogReader {
   public static final int READ_AHEAD_COUNT = 128;
+
+  /** The order of publication. The replacement of a damaged baseline may keep its sequence. */
+  public static final Comparator<Baseline> BASELINE_ORDER =
+      Comparator.comparingLong(Baseline::getSequence)
+          .thenComparingLong(Baseline::getFirstCheckpointSequence);
 
   /**
    * The longest usual tail: a checkpoint interval, and the objects that land during a checkpoint.
@@ -191,6 +197,6 @@ public final class LogReader {
   private void recordBaseline(LogFile file) {
     baseline.accumulateAndGet(
         file.body().getBaseline(),
-        (known, named) -> named.getSequence() > known.getSequence() ? named : known);
+        (known, named) -> BASELINE_ORDER.compare(named, known) > 0 ? named : known);
   }
 }

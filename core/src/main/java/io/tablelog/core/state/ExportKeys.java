@@ -18,7 +18,16 @@ public final class ExportKeys {
 
   private static final Pattern KEY = Pattern.compile("export/v[0-9]/([0-9]{1,18})/[0-9a-z.]{1,64}");
 
+  private static final Pattern DELETE_FILE_KEY =
+      Pattern.compile(
+          DELETES_PREFIX + "[0-9]+-[0-9]+-[^/]+/[0-9]+-[0-9a-f]{16}\\.(parquet|puffin)");
+
   private ExportKeys() {}
+
+  /** Returns whether {@code key} has the form of a delete file's. */
+  public static boolean isDeleteFile(String key) {
+    return DELETE_FILE_KEY.matcher(key).matches();
+  }
 
   /** Returns the prefix of all generations in {@code icebergFormat}. */
   public static String getFormatPrefix(int icebergFormat) {

@@ -15,7 +15,7 @@ public record LogPosition(
     String writerAddress) {
   static final LogPosition START = new LogPosition(0, 0, 0, 0, "");
 
-  static LogPosition of(LogFile file) {
+  public static LogPosition of(LogFile file) {
     return new LogPosition(
         file.getSequence(),
         file.checksum(),

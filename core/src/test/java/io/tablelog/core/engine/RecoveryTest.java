@@ -107,8 +107,11 @@ final class RecoveryTest {
     TableEngine reader = table.startEngine("");
     assertThat(scanFiles(reader, HEAD_VERSION)).hasSize(BATCH_COUNT);
 
-    // The writer's cache hides the damage.
-    table.engine.writeCheckpoint().join();
+    // The writer's cache hides the damage from an automatic checkpoint.
+    while (table.engine.confirmHead().join().base().getSequence() == damaged.base().getSequence()) {
+      table.openLease(false);
+      table.engine.awaitCheckpoint().join();
+    }
     assertThat(Manifests.listPartKeys(table.engine.confirmHead().join().base().manifest()))
         .contains(partKey);
     reader.writeCheckpoint().join();

@@ -27,10 +27,17 @@ final class CompactionPass {
   private final Table table;
   private final FileStores fileStores;
   private final IsolatingCopier copier;
+  private final String operation;
   private final Set<Partition> deferredPartitions = new HashSet<>();
   private CompactionResult result;
 
-  CompactionPass(Table table, FileStores fileStores, IsolatingCopier copier, long readVersion) {
+  CompactionPass(
+      Table table,
+      FileStores fileStores,
+      IsolatingCopier copier,
+      long readVersion,
+      String operation) {
+    this.operation = operation;
     this.table = table;
     this.fileStores = fileStores;
     this.copier = copier;
@@ -48,7 +55,7 @@ final class CompactionPass {
     Transaction transaction =
         table.beginTransaction(Comparators.min(table.getLeaseTimeout(), MAX_LEASE_TIMEOUT));
     try {
-      transaction.setOperation("compact");
+      transaction.setOperation(operation);
       List<FileGroup> groups =
           findLiveGroups(transaction, declareGroups(transaction, plannedGroups));
       List<FileCopy> copies =

@@ -65,7 +65,7 @@ record CompactionPlanner(
     List<DataFile> unpurged = files.stream().filter(file -> file.getDeletedRowCount() > 0).toList();
     Stream<Instant> dueTimes =
         Stream.concat(
-            unpurged.stream().map(purgeSchedule::computeDueTime),
+            unpurged.stream().map(file -> purgeSchedule.computeDueTime(file, now)),
             Stream.of(smallFileCount > 1 ? idleTime : Instant.MAX));
     return new PartitionPlan(
         compactions,
@@ -76,7 +76,7 @@ record CompactionPlanner(
             compactions.stream().mapToLong(FileGroup::computeCost).sum(),
             purges.stream().mapToLong(FileGroup::computeCost).sum(),
             FileGroups.sumByteCounts(unpurged),
-            findEarliest(unpurged.stream().map(purgeSchedule::computeDeadline)),
+            findEarliest(unpurged.stream().map(file -> purgeSchedule.computeDeadline(file, now))),
             lastWriteTime,
             findEarliest(dueTimes.filter(now::isBefore))));
   }
@@ -101,7 +101,7 @@ record CompactionPlanner(
         packFiles(
             files.stream()
                 .filter(this::isPurgeDue)
-                .sorted(Comparator.comparing(purgeSchedule::computeDeadline))
+                .sorted(Comparator.comparing(file -> purgeSchedule.computeDeadline(file, now)))
                 .toList()));
   }
 
@@ -204,8 +204,8 @@ record CompactionPlanner(
 
   private boolean isPurgeDue(DataFile file) {
     return options.scope() == CompactionScope.DELETED_ROWS
-        ? file.getDeletedRowCount() > 0
-        : !purgeSchedule.computeDueTime(file).isAfter(now);
+        ? (file.getDeletedRowCount() > 0 || purgeSchedule.droppedColumns().mayBeStoredIn(file))
+        : !purgeSchedule.computeDueTime(file, now).isAfter(now);
   }
 
   private static Instant findEarliest(Stream<Instant> times) {

@@ -12,6 +12,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Schema;
@@ -216,12 +217,13 @@ public final class Compactor {
   private Head readHead(Instant retryTime) {
     Snapshot snapshot = table.getSnapshot();
     TableDefinition definition = snapshot.getDefinition();
+    PurgeSchedule schedule = PurgeSchedule.loadSchedule(table.getObjectStore(), definition);
     CompactionPlanner planner =
         new CompactionPlanner(
             options
                 .withDefaultsOf(definition)
                 .withFilter(filterFactory.apply(definition.getSchema())),
-            PurgeSchedule.loadSchedule(table.getObjectStore(), definition),
+            isPurge() ? schedule.withDroppedColumns(table, snapshot) : schedule,
             interval.multipliedBy(IDLE_INTERVAL_COUNT),
             table.getClock().instant());
     unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);
@@ -234,7 +236,12 @@ public final class Compactor {
         table,
         fileStores,
         new IsolatingCopier(table, copier, options, unreadableFiles),
-        head.snapshot().getVersion());
+        head.snapshot().getVersion(),
+        isPurge() ? DeletedValues.PURGE_OPERATION : "compact");
+  }
+
+  private boolean isPurge() {
+    return options.scope() == CompactionScope.DELETED_ROWS;
   }
 
   private void compactPartitions(CompactionPass pass, Head head, Map<Partition, Summary> due) {

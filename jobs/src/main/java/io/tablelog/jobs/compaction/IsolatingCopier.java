@@ -5,12 +5,15 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.StorageException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Copies the groups of one pass, and isolates the files that cannot be copied. */
@@ -26,6 +29,9 @@ final class IsolatingCopier {
   private final CompactionOptions options;
   private final UnreadableFiles unreadableFiles;
   private final List<RuntimeException> failures = new ArrayList<>();
+
+  /** One object for each failure. A damaged Puffin object fails many groups, but is one cause. */
+  private final Set<String> suspectedPaths = new HashSet<>();
 
   IsolatingCopier(
       Table table,
@@ -50,13 +56,19 @@ final class IsolatingCopier {
           table, transaction, groups, options.withDefaultsOf(transaction.getDefinition()));
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()
-          || failures.size() == MAX_FAILURE_COUNT
+          || suspectedPaths.size() == MAX_FAILURE_COUNT
           || !mayBeCausedByFile(e)) {
         throw e;
       }
       if (groups.size() == 1
-          && (firstFiles.size() == 1 || failures.size() >= MAX_ISOLATED_FILE_COUNT)) {
+          && (firstFiles.size() == 1 || suspectedPaths.size() >= MAX_ISOLATED_FILE_COUNT)) {
         failures.add(e);
+        DataFile firstFile = firstFiles.get(0);
+        suspectedPaths.add(
+            firstFile
+                .findDeletionVector()
+                .map(DeletionVector::path)
+                .orElse(firstFile.getPhysicalPath()));
         firstFiles.forEach(file -> unreadableFiles.addFile(file, table.getClock().instant()));
         return List.of();
       }
@@ -75,6 +87,7 @@ final class IsolatingCopier {
   private boolean isUseful(FileCopy copy) {
     return copy.inputs().size() > 1
         || copy.inputs().get(0).getDeletedRowCount() > 0
+        || options.scope() == CompactionScope.DELETED_ROWS
         || options.scope() == CompactionScope.ALL;
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.jobs.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -17,6 +18,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import java.time.Instant;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,9 +163,13 @@ final class PartitionTracker {
       Predicate predicate,
       Consumer<PartitionPlan> consumer) {
     Set<Partition> planned = new HashSet<>();
+    Instant idleTime = planner.now().minus(planner.idleTimeout());
+    Supplier<Long> idleVersion = Suppliers.memoize(() -> findVersionAt(idleTime, snapshot));
     PeekingIterator<DataFile> files =
         Iterators.peekingIterator(
             snapshot
+                .withStatistics(
+                    StatisticsSelection.of(planner.purgeSchedule().droppedColumns().fieldIds()))
                 .iterateFiles(Predicates.and(planner.options().filter(), predicate))
                 .iterator());
     while (files.hasNext()) {
@@ -176,6 +183,13 @@ final class PartitionTracker {
           previous == null || writtenPartitions.contains(partition)
               ? Comparators.min(snapshot.getTimestamp(), planner.now())
               : previous.lastWriteTime();
+      if (inputs == null
+          && planner.options().scope() == CompactionScope.DUE
+          && lastWriteTime.isAfter(idleTime)
+          && partitionFiles.stream()
+              .allMatch(file -> isUnchangedSince(file, idleVersion.get(), idleTime))) {
+        lastWriteTime = idleTime;
+      }
       PartitionPlan plan =
           planner.planPartition(partitionFiles, unreadableFiles.getPaths(), lastWriteTime);
       Summary summary = plan.summary();
@@ -188,5 +202,29 @@ final class PartitionTracker {
       consumer.accept(plan);
     }
     return planned;
+  }
+
+  private static boolean isUnchangedSince(DataFile file, long version, Instant time) {
+    return file.getAttributes().addedVersion().orElse(Long.MAX_VALUE) <= version
+        && file.findDeletionVector()
+            .filter(vector -> vector.oldestDeletionTimeMs() > time.toEpochMilli())
+            .isEmpty();
+  }
+
+  /** Searches the history, which has expired versions too, for the last one up to {@code time}. */
+  private long findVersionAt(Instant time, Snapshot head) {
+    long earlierVersion = head.getIncarnation();
+    long laterVersion = head.getVersion();
+    while (laterVersion - earlierVersion > 1) {
+      long middleVersion = (earlierVersion + laterVersion) >>> 1;
+      if (Iterables.getOnlyElement(table.readHistory(middleVersion - 1, middleVersion))
+          .timestamp()
+          .isAfter(time)) {
+        laterVersion = middleVersion;
+      } else {
+        earlierVersion = middleVersion;
+      }
+    }
+    return earlierVersion;
   }
 }

@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs cleanup, so that a table needs no cron job. The committer cleans an active table at each
- * interval, and less often as it stays idle. Each table's top-ranked server also cleans it daily,
- * which covers restarts and direct writers, with a full sweep once a week. Passes on several
- * servers at once are safe.
+ * interval, and less often as it stays idle. Every server also cleans each table daily, which
+ * covers restarts, direct writers and servers that are down. The top-ranked one makes a full sweep
+ * once a week. Passes on several servers at once are safe.
  */
 public final class CleanupScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CleanupScheduler.class);
@@ -129,10 +129,11 @@ public final class CleanupScheduler implements AutoCloseable {
             engine -> engine.findState().ifPresent(state -> trackCommits(engine, state, nowNanos)));
     long hour = getEpochHour();
     if (hour != listedHour) {
+      long previousHour = Math.min(listedHour, hour - 1);
       listedHour = hour;
       Futures.observeOutcome(
           pool.getStore().listDirectories(""),
-          names -> requestDailyPasses(names, hour),
+          names -> requestDailyPasses(names, previousHour, hour),
           failure -> LOG.warn("Cannot list the warehouse for the daily cleanup", failure));
     }
     tables.entrySet().stream()
@@ -160,17 +161,19 @@ public final class CleanupScheduler implements AutoCloseable {
     }
   }
 
-  private synchronized void requestDailyPasses(List<String> names, long hour) {
+  /** Each rank has its own hour of the day, so a later server normally finds nothing to do. */
+  private synchronized void requestDailyPasses(List<String> names, long previousHour, long hour) {
     for (String name : names) {
-      long tableHour = hour + name.hashCode();
-      if (tableHour % HOURS_PER_DAY == 0
-          && TableNames.isValid(name)
-          && (tables.containsKey(name)
-              || ServerRanking.rankServers(name, members).get(0).equals(address))) {
+      int rank = ServerRanking.rankServers(name, members).indexOf(address);
+      long tableHour = hour + name.hashCode() - rank;
+      if (Math.floorMod(tableHour, HOURS_PER_DAY) < hour - previousHour
+          && TableNames.isValid(name)) {
         TrackedTable table =
             tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
         table.requested = true;
-        table.needsFullSweep |= tableHour % HOURS_PER_WEEK == 0;
+        table.needsFullSweep |=
+            (rank == 0 || table.version >= 0)
+                && Math.floorMod(tableHour, HOURS_PER_WEEK) < hour - previousHour;
       }
     }
   }

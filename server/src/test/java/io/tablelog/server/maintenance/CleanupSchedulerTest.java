@@ -8,6 +8,7 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
@@ -43,12 +44,7 @@ class CleanupSchedulerTest {
 
   @Test
   void cleansDailyAndSweepsFullyWeekly() throws InterruptedException {
-    FileAllocator allocator;
-    try (Catalog catalog = Catalog.builder().setObjectStore(store).setScheduler(scheduler).build();
-        Transaction abandoned =
-            catalog.createTable(TABLE, TableDefinition.parseText("id int")).beginTransaction()) {
-      allocator = abandoned.getFileAllocator();
-    }
+    FileAllocator allocator = abandonTransaction();
     EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
     CleanupScheduler cleanup =
         new CleanupScheduler(
@@ -81,6 +77,38 @@ class CleanupSchedulerTest {
     } finally {
       cleanup.close();
       pool.shutDown().join();
+    }
+  }
+
+  @Test
+  void cleansTheTablesOfAServerThatIsDown() throws InterruptedException {
+    String orphanKey = writeOrphan(abandonTransaction());
+    List<String> members = ServerRanking.rankServers(TABLE, List.of("first", "second"));
+    EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
+    CleanupScheduler cleanup =
+        new CleanupScheduler(
+            pool,
+            scheduler,
+            members.get(1),
+            members,
+            CleanupSchedule.DEFAULT,
+            new ServerMetrics(scheduler));
+    try {
+      wallTime = weeklyTime;
+      while (store.headObject(orphanKey).join().isPresent()) {
+        Thread.sleep(20);
+      }
+    } finally {
+      cleanup.close();
+      pool.shutDown().join();
+    }
+  }
+
+  private FileAllocator abandonTransaction() {
+    try (Catalog catalog = Catalog.builder().setObjectStore(store).setScheduler(scheduler).build();
+        Transaction abandoned =
+            catalog.createTable(TABLE, TableDefinition.parseText("id int")).beginTransaction()) {
+      return abandoned.getFileAllocator();
     }
   }
 

@@ -1,0 +1,38 @@
+package io.tablelog.core.cleanup;
+
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.runtime.Futures;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where the deleted rows that match a filter may still be stored, outside the live files.
+ *
+ * @param sequence no object of the table holds them once erasure has passed this log object
+ * @param expiryTime when the retention stops protecting the versions before that object
+ * @param importedFiles names the imported files that may hold them
+ */
+public record DeletedValues(
+    long sequence, Instant expiryTime, Optional<ErasureDelay> importedFiles) {
+  /** The operation of the compactions that a purge commits. */
+  public static final String PURGE_OPERATION = "compact: purge";
+
+  /**
+   * Searches the log that erasure has yet to pass, under the retention that {@code options} select.
+   */
+  public static CompletableFuture<DeletedValues> findValues(
+      TableEngine engine, CleanupOptions options, Predicate filter) {
+    return BacklogReader.openReader(engine, options)
+        .thenCompose(
+            reader ->
+                Futures.recoverFailure(
+                    new DeletedValueSearch(reader, filter).findValues(),
+                    DamagedPartException.class,
+                    // A concurrent redaction deletes staged lists, and a lost one may have named
+                    // any file.
+                    damage -> new DeletedValueSearch(reader, filter).assumeAllValues()));
+  }
+}

@@ -1,0 +1,243 @@
+package io.tablelog.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.testing.ObjectText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * When a purge is complete, or the deadline has passed, no decoded object holds a planted value.
+ */
+class PurgeTest extends WarehouseTest {
+  private static final String SECRET = "SECRET";
+  private static final Predicate HAS_SECRET = Predicates.equal("email", SECRET);
+  private static final CleanupOptions NO_RETENTION =
+      CleanupOptions.DEFAULT.withRetention(Duration.ZERO);
+  private static final TableDefinition USERS =
+      TableDefinition.parseText("id int, email string, region string", "region");
+
+  private enum Removal {
+    DELETE,
+    DELETE_BY_ID,
+    DELETE_WITH_FAST_CLOCK,
+    UPDATE,
+    OVERWRITE,
+    RESTORE,
+    DROP_TABLE,
+    RECREATE_TABLE,
+    DROP_COLUMN
+  }
+
+  @TempDir private Path lake;
+  private volatile Duration clockOffset = Duration.ZERO;
+  private final InstantSource clock = () -> Instant.now().plus(clockOffset);
+  private final ObjectStore store = new MemoryObjectStore(clock);
+  private Table users;
+
+  @ParameterizedTest
+  @EnumSource
+  void leavesNoValueWhenItIsComplete(Removal removal) throws InterruptedException {
+    plantAndRemoveValue(removal);
+
+    PurgeResult result = purgeUsers(Predicates.alwaysTrue(), NO_RETENTION);
+
+    assertThat(result.complete()).isTrue();
+    assertThat(result.delays()).isEmpty();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void isCompleteExactlyAfterTheReportedTime(Removal removal) throws InterruptedException {
+    plantAndRemoveValue(removal);
+    Predicate filter = Predicates.equal("id", 0);
+    PurgeResult first = purgeUsers(filter, CleanupOptions.DEFAULT);
+    assertThat(first.complete()).isFalse();
+
+    clockOffset = Duration.ofDays(3);
+    PurgeResult second = purgeUsers(filter, CleanupOptions.DEFAULT);
+    assertThat(second.complete()).isFalse();
+    assertThat(second.retainedUntil()).isEqualTo(first.retainedUntil());
+
+    clockOffset = Duration.between(Instant.now(), first.retainedUntil()).plusMinutes(5);
+    assertThat(purgeUsers(filter, CleanupOptions.DEFAULT).complete()).isTrue();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DROP_COLUMN")
+  void dailyMaintenanceLeavesNoValueAfter30Days(Removal removal) {
+    plantAndRemoveValue(removal);
+
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      for (int day = 1; day <= 30; day++) {
+        clockOffset = Duration.ofDays(day);
+        worker.runOnce();
+      }
+    }
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void isCompleteDespiteLaterChangesOfOtherRows() throws InterruptedException {
+    plantAndRemoveValue(Removal.DELETE);
+    assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).complete()).isFalse();
+    clockOffset = Duration.ofDays(6);
+    engine
+        .appendRows(users, RowSource.ofRows(List.of(List.of(100, "user", "north"))))
+        .commitWithoutBatchId();
+    assertThat(
+            engine
+                .createCompactor(users, CompactionOptions.DEFAULT.withScope(CompactionScope.ALL))
+                .runPass()
+                .commitCount())
+        .isPositive();
+    engine.deleteRows(users, "id = 100").commitWithoutBatchId();
+    reopenCatalog();
+
+    clockOffset = Duration.ofDays(8);
+
+    assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).complete()).isTrue();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void erasesAPartitionValueFromAPuffinObjectThatOtherFilesUse() throws Exception {
+    importUsers();
+    engine.deleteRows(users, "id = 1").commitWithoutBatchId();
+    engine.deleteRows(users, "email = 'SECRET'").commitWithoutBatchId();
+    assertThat(listKeysWithSecret()).anyMatch(key -> key.endsWith(".puffin"));
+
+    assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(users.getSnapshot().getRowCount()).isEqualTo(19);
+  }
+
+  @Test
+  void namesTheImportedFileThatHoldsTheRow() throws Exception {
+    importUsers();
+    engine.deleteRows(users, "email = 'SECRET' AND id = 1").commitWithoutBatchId();
+
+    assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).delays())
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .contains("email=SECRET/rows.parquet")
+        .doesNotContain("email=other");
+  }
+
+  private void importUsers() throws IOException {
+    appendFiles(0, 1, 20);
+    byte[] bytes =
+        table
+            .getObjectStore()
+            .getObject(listFiles(0).get(0).getPath())
+            .join()
+            .orElseThrow()
+            .bytes();
+    for (String email : List.of(SECRET, "other")) {
+      Files.write(
+          Files.createDirectory(lake.resolve("email=" + email)).resolve("rows.parquet"), bytes);
+    }
+    engine.createTableForImport(catalog, "users", lake.toString()).commitWithoutBatchId();
+    users = catalog.loadTable("users");
+  }
+
+  private void plantAndRemoveValue(Removal removal) {
+    catalog = openCatalog(Catalog.builder().setObjectStore(store), clock);
+    users = catalog.createTable("users", USERS);
+    engine
+        .appendRows(
+            users,
+            RowSource.ofRows(
+                IntStream.range(0, 20)
+                    .mapToObj(id -> List.of(id, id == 0 ? SECRET : "user", "north"))
+                    .toList()))
+        .commitWithoutBatchId();
+    reopenCatalog();
+    assertThat(users.writeCheckpoint()).isTrue();
+    assertThat(listKeysWithSecret())
+        .extracting(key -> key.split("/", 3)[1])
+        .contains("data", "log", "metadata");
+    switch (removal) {
+      case DELETE -> engine.deleteRows(users, "email = 'SECRET'").commitWithoutBatchId();
+      case DELETE_BY_ID -> engine.deleteRows(users, "id = 0").commitWithoutBatchId();
+      case DELETE_WITH_FAST_CLOCK ->
+          engine
+              .deleteRows(
+                  openCatalog(
+                          Catalog.builder().setObjectStore(store),
+                          InstantSource.offset(clock, Duration.ofDays(365)))
+                      .loadTable("users"),
+                  "id = 0")
+              .commitWithoutBatchId();
+      case UPDATE ->
+          engine.updateRows(users, Map.of("email", "'user'"), "id = 0").commitWithoutBatchId();
+      case OVERWRITE ->
+          engine
+              .overwriteRows(
+                  users, RowSource.ofRows(List.of(List.of(0, "user", "north"))), "region = 'north'")
+              .commitWithoutBatchId();
+      case RESTORE -> users.restoreVersion(1);
+      case DROP_TABLE -> catalog.dropTable("users");
+      case RECREATE_TABLE -> {
+        catalog.dropTable("users");
+        users = catalog.createTable("users", USERS);
+      }
+      case DROP_COLUMN -> users.alterTable(SchemaChange.dropColumn("email"));
+    }
+  }
+
+  /** Releases the lease of the appends, whose expiry would take a grace of real time. */
+  private void reopenCatalog() {
+    catalog.close();
+    catalog = openCatalog(Catalog.builder().setObjectStore(store), clock);
+    users = catalog.loadTable("users");
+  }
+
+  private PurgeResult purgeUsers(Predicate filter, CleanupOptions options)
+      throws InterruptedException {
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      return worker.purgeTable("users", filter, options);
+    }
+  }
+
+  private List<String> listKeysWithSecret() {
+    ObjectStore warehouse = catalog.getObjectStore();
+    return warehouse.listObjects("users/", "").join().objects().stream()
+        .map(ObjectInfo::key)
+        .filter(
+            key ->
+                ObjectText.decodeObject(warehouse.getObject(key).join().orElseThrow().bytes())
+                    .contains(SECRET))
+        .toList();
+  }
+}

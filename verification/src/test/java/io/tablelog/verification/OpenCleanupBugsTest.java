@@ -1,0 +1,61 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.service.TableService;
+import io.tablelog.testing.KnownBugs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scenarios whose assertions fail until their bugs are fixed. */
+class OpenCleanupBugsTest extends ScenarioTest {
+  @Test
+  void survivesTheLossOfTheBaselineAndAllCheckpoints() {
+    appendAndClose("a");
+    appendAndClose("b");
+    deleteRows("b");
+    runCleanup(NO_RETENTION.withErasesNow(true));
+    Map<String, byte[]> lostObjects =
+        Maps.toMap(
+            Iterables.filter(
+                storage.listKeys(StoredTable.PREFIX), key -> key.matches("(baseline|metadata)/.*")),
+            new StoredTable(storage)::readBytes);
+    lostObjects
+        .keySet()
+        .forEach(key -> storage.objects.deleteObjects(List.of(StoredTable.PREFIX + key)).join());
+
+    CompletableFuture<CleanupResult> repair =
+        startClient().runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
+    loop.runUntil(repair::isDone, Duration.ofMinutes(1));
+
+    KnownBugs.expectFailure(
+        "known-k03-lost-baseline-loses-table", () -> assertThat(repair).isCompleted());
+    lostObjects.forEach(
+        (key, bytes) -> storage.objects.putObject(StoredTable.PREFIX + key, bytes).join());
+  }
+
+  @Test
+  void opensNoLeaseForACopyThatArrivesAfterTheRelease() {
+    TableService committer = startClient().service();
+    CommitRequest.Builder opening = CommitRequest.newBuilder().setTable(Cluster.TABLE);
+    opening.getLeaseHolderBuilder().setRequestId(1);
+    opening.getRecordBuilder().getOpenLeaseBuilder().setTimeoutMs(60_000);
+    long leaseId =
+        loop.awaitResult(committer.submitCommit(opening.build())).getAccepted().getLeaseId();
+    loop.awaitResult(openTable().table.releaseLease(leaseId));
+
+    loop.awaitResult(committer.submitCommit(opening.build()));
+
+    KnownBugs.expectFailure(
+        "stress-failover-leaks-pinning-lease",
+        () -> assertThat(model.protection.countOpenLeases()).isZero());
+  }
+}
