@@ -48,6 +48,7 @@ public final class AsyncTable {
   private static final int MAX_INLINE_BYTE_COUNT = 32 << 10;
 
   private static final int MAX_ALTER_ATTEMPT_COUNT = 20;
+  private static final int MAX_STAGING_ATTEMPT_COUNT = 3;
 
   private final AsyncCatalog catalog;
   private final TableSession session;
@@ -379,17 +380,52 @@ public final class AsyncTable {
     if (files.getEncodedByteCount() <= MAX_INLINE_BYTE_COUNT) {
       return commitSet.apply(FileSets.createInline(files));
     }
+    return Futures.recoverFailure(
+        stageAndCommit(files, operation, commitSet, 1),
+        TableDroppedException.class,
+        // Nothing can be staged or land after the drop, but the batch may be a duplicate.
+        dropped -> commitSet.apply(FileSets.createInline(FileList.of(files.subList(0, 1)))));
+  }
+
+  /**
+   * Stages {@code files} again if the commit is refused because the list's own lease has closed.
+   */
+  private CompletableFuture<Committed> stageAndCommit(
+      FileList files,
+      String operation,
+      Function<FileSet, CompletableFuture<Committed>> commitSet,
+      int attemptCount) {
     return beginBlindCommit(operation)
         .thenCompose(
             staging ->
-                session
-                    .getStorageCalls()
-                    .callForCommit(() -> FileSets.stageFiles(files, staging.createPartWriter()))
-                    .exceptionally(
-                        failure -> {
-                          throw Failures.translatePreparationFailure(failure);
-                        })
-                    .thenCompose(commitSet)
+                Futures.recoverFailure(
+                        session
+                            .getStorageCalls()
+                            .callForCommit(
+                                () -> FileSets.stageFiles(files, staging.createPartWriter()))
+                            .exceptionally(
+                                failure -> {
+                                  throw Failures.translatePreparationFailure(failure);
+                                })
+                            .thenCompose(commitSet),
+                        LeaseClosedException.class,
+                        refusal ->
+                            staging
+                                .isLeaseOpen()
+                                .thenCompose(
+                                    isOpen -> {
+                                      if (isOpen) {
+                                        throw refusal;
+                                      }
+                                      if (attemptCount == MAX_STAGING_ATTEMPT_COUNT) {
+                                        throw new TableUnavailableException(
+                                            "The lease of the staged file list closed in each of %d attempts"
+                                                .formatted(attemptCount),
+                                            refusal);
+                                      }
+                                      return stageAndCommit(
+                                          files, operation, commitSet, attemptCount + 1);
+                                    }))
                     .whenComplete(
                         (committed, failure) -> {
                           var unused = staging.close();

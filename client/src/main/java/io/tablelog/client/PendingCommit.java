@@ -10,6 +10,7 @@ import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.StagedFiles;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
@@ -265,6 +266,15 @@ final class PendingCommit {
                             });
                   });
         });
+  }
+
+  /** Renews the lease, and yields false if the log has closed it. */
+  CompletableFuture<Boolean> isLeaseOpen() {
+    return Futures.recoverFailure(
+        Failures.callTranslated(() -> lease.renewLease(RenewLease.newBuilder()))
+            .thenApply(unused -> true),
+        LeaseClosedException.class,
+        closed -> CompletableFuture.completedFuture(false));
   }
 
   /** Gives up the lease. Idempotent; the future never fails. */

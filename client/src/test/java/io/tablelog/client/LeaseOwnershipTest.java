@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -79,6 +81,24 @@ class LeaseOwnershipTest extends DirectModeFixture {
     assertThat(gatedTable.getAsync().beginTransaction().cancel(false)).isTrue();
 
     assertLeaseIsReleased();
+  }
+
+  @Test
+  void commitsFilesOfADurableLeaseAfterTheLeaseOfTheirListHasClosed() {
+    try (DurableLease durable = table.openLease(Duration.ofDays(1));
+        Append append = table.beginAppend()) {
+      List<DataFile> files = TestFiles.createFiles(durable.createFileAllocator(), "a", 10_000);
+      TestFiles.storeFiles(table, files);
+      table.releaseLease(append.getFileAllocator().getLeaseId());
+
+      assertThat(table.commitFiles(files, BatchId.of("job", 1)).duplicate()).isFalse();
+
+      catalog.dropTable("tags");
+      openingGate.complete(null);
+      assertThat(gatedTable.commitFiles(files, BatchId.of("job", 1)).duplicate()).isTrue();
+      assertThatThrownBy(() -> table.commitFiles(files, BatchId.of("job", 2)))
+          .isInstanceOf(TableDroppedException.class);
+    }
   }
 
   private static void interruptCall(ThrowingCallable call) {

@@ -20,6 +20,10 @@ import io.tablelog.testing.ObjectText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -154,18 +158,13 @@ class PurgeTest extends WarehouseTest {
         .doesNotContain("email=other");
   }
 
-  private void importUsers() throws IOException {
-    appendFiles(0, 1, 20);
-    byte[] bytes =
-        table
-            .getObjectStore()
-            .getObject(listFiles(0).get(0).getPath())
-            .join()
-            .orElseThrow()
-            .bytes();
-    for (String email : List.of(SECRET, "other")) {
-      Files.write(
-          Files.createDirectory(lake.resolve("email=" + email)).resolve("rows.parquet"), bytes);
+  private void importUsers() throws IOException, SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      for (String email : List.of(SECRET, "other")) {
+        Path file = Files.createDirectory(lake.resolve("email=" + email)).resolve("rows.parquet");
+        statement.execute("COPY (SELECT range AS id FROM range(20)) TO '%s'".formatted(file));
+      }
     }
     engine.createTableForImport(catalog, "users", lake.toString()).commitWithoutBatchId();
     users = catalog.loadTable("users");

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Scenarios whose assertions fail until their bugs are fixed. */
 class OpenCleanupBugsTest extends ScenarioTest {
   @Test
-  void survivesTheLossOfTheBaselineAndAllCheckpoints() {
+  void survivesTheLossOfTheBaselineAndAllCheckpoints() throws Exception {
     appendAndClose("a");
     appendAndClose("b");
     deleteRows("b");
@@ -43,7 +43,7 @@ class OpenCleanupBugsTest extends ScenarioTest {
   }
 
   @Test
-  void opensNoLeaseForACopyThatArrivesAfterTheRelease() {
+  void opensNoLeaseForACopyThatArrivesAfterTheRelease() throws Exception {
     TableService committer = startClient().service();
     CommitRequest.Builder opening = CommitRequest.newBuilder().setTable(Cluster.TABLE);
     opening.getLeaseHolderBuilder().setRequestId(1);

@@ -217,7 +217,10 @@ final class PartitionTracker {
     long laterVersion = head.getVersion();
     while (laterVersion - earlierVersion > 1) {
       long middleVersion = (earlierVersion + laterVersion) >>> 1;
-      if (Iterables.getOnlyElement(table.readHistory(middleVersion - 1, middleVersion))
+      if (table
+          .readHistory(middleVersion - 1, middleVersion)
+          .iterator()
+          .next()
           .timestamp()
           .isAfter(time)) {
         laterVersion = middleVersion;
