@@ -7,4 +7,4 @@
   the former id, so the stored format is unchanged, and a deployment without rows can be rolled back. Committing the first rows under the former id
   instead would leave a job with one batch unprotected under its new id.
 - **Cost:** One empty version for each change of writer id.
-- **Test:** `WriterIdTest.refusesASavepointOnceALaterDeploymentHasCommittedUnderAnotherWriterId`, and `LeaseTest.releasesTheLeasesOfAFormerWriterId`.
+- **Test:** `WriterIdTest.refusesASavepointOnceALaterDeploymentHasCommittedUnderAnotherWriterId`.

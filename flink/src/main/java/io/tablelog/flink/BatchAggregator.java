@@ -45,6 +45,7 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private transient @Nullable StateRecovery recovery;
   private transient @Nullable LeaseRenewal renewal;
   private transient long lastCheckpointId;
+  private transient boolean isFinished;
 
   BatchAggregator(
       SinkSettings settings, UUID sinkId, String writerOperatorId, boolean hasPeriodicCheckpoints) {
@@ -82,6 +83,11 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
     if (!areBarriersAligned()) {
+      if (haveWritersStopped()) {
+        throw JobFailures.createPermanentFailure(
+            "A job without execution.checkpointing.interval cannot stop with a savepoint, because resuming from it could write rows to %s twice. This run has committed none of its rows. Start from where it started, with an interval"
+                .formatted(settings.connection()));
+      }
       return;
     }
     if (haveWritersStopped()) {
@@ -91,9 +97,12 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     emitBatches(requireNonNull(batches).finishBatch(false));
   }
 
-  /** Without periodic checkpoints, rows overtake a barrier unless the sources have stopped. */
+  /**
+   * Without periodic checkpoints, rows overtake a barrier until the input ends. Timers and
+   * asynchronous operators emit rows even after the sources have stopped.
+   */
   private boolean areBarriersAligned() {
-    return hasPeriodicCheckpoints || haveWritersStopped();
+    return hasPeriodicCheckpoints || isFinished;
   }
 
   /** A stop without draining calls no method of an operator, but it ends the task's input. */
@@ -110,6 +119,7 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
    */
   @Override
   public void finish() {
+    isFinished = true;
     lastCheckpointId++;
     requireNonNull(batches).retireLeases(requireNonNull(recovery).findOwnLeases());
     emitBatches(batches.finishBatch(true));

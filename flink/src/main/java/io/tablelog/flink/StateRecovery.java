@@ -30,8 +30,13 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
     }
     SinkState previous = restored == null ? createInitialState() : restored;
     checkNotCommitted(settings.resolveNextBatch(previous.nextBatch()));
-    return new SinkState(
-        settings.tableId(), runId, previous.nextBatch(), findAbandonedLeases(previous));
+    // A batch of a new writer id does not replace the rows of a job that still runs under the
+    // former.
+    List<Long> abandonedLeaseIds =
+        settings.replacesWriterId(previous.nextBatch().writerId())
+            ? findOwnLeases()
+            : findAbandonedLeases(previous);
+    return new SinkState(settings.tableId(), runId, previous.nextBatch(), abandonedLeaseIds);
   }
 
   static void checkTableId(String storedTableId, SinkSettings settings) {

@@ -118,10 +118,16 @@ class LeaseTest extends SequenceJobFixture {
   }
 
   @Test
-  void releasesTheLeasesOfAFormerWriterId() throws Exception {
-    finishFromSavepoint(createSink().setWriterId("w"), savePendingBatch(createSink()));
+  void keepsTheLeasesOfARunningJobFromWhoseSavepointAnotherWriterIdStarts() throws Exception {
+    SequenceJob job = SequenceJob.startJob(createSink(), FREQUENT_CHECKPOINTS);
+    commitIdsBelow(job, 10);
+    String savepoint = job.takeSavepoint(directory);
+    commitIdsBelow(job, 20);
 
-    assertThat(getLeaseIds()).isEmpty();
+    finishFromSavepoint(createSink().setWriterId("w"), savepoint);
+
+    job.finishJob();
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(2 * ROW_COUNT - 10);
   }
 
   @Test

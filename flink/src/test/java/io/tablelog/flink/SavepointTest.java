@@ -14,6 +14,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,15 +156,19 @@ class SavepointTest extends SequenceJobFixture {
   }
 
   @Test
-  void resumesAJobWithoutCheckpointsThatWasStoppedWithASavepoint() throws Exception {
-    SequenceJob job = SequenceJob.startJob(createSink(), NO_CHECKPOINTS);
-    job.emitIdsBelow(10);
-    String savepoint = job.stopJob(directory, false);
+  void stopsAJobWithoutCheckpointsOnlyByDrainingIt() throws Exception {
+    SequenceJob refused = SequenceJob.startJob(createSink(), NO_CHECKPOINTS);
+    refused.emitIdsBelow(10);
+    assertThatThrownBy(() -> refused.stopJob(directory, false))
+        .isInstanceOf(ExecutionException.class);
+    assertThatThrownBy(refused::finishJob).hasStackTraceContaining("cannot stop with a savepoint");
+    assertThat(table.getSnapshot().getRowCount()).isZero();
+
+    SequenceJob drained = SequenceJob.startJob(createSink(), NO_CHECKPOINTS);
+    drained.emitIdsBelow(10);
+    drained.stopJob(directory, true);
+
     assertIdsBelow(10);
-
-    SequenceJob.resumeJob(createSink(), NO_CHECKPOINTS, savepoint).finishJob();
-
-    assertIdsBelow(ROW_COUNT);
   }
 
   @ParameterizedTest

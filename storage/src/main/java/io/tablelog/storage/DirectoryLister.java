@@ -16,45 +16,27 @@ import java.util.PriorityQueue;
 /** Presents a directory tree as a sorted, flat key space. */
 final class DirectoryLister {
   private final Path root;
-  private volatile boolean hasFoundEntry;
+  private final RootIdentity identity;
 
-  DirectoryLister(Path root) {
+  DirectoryLister(Path root, RootIdentity identity) {
+    this.identity = identity;
     this.root = root;
-  }
-
-  /**
-   * Fails if the root had an entry and has none. Its staging directory outlasts any deletion of
-   * objects.
-   */
-  void checkRootPresent() throws IOException {
-    if (hasFoundEntry && isRootEmpty()) {
-      throw new FileSystemException(
-          root.toString(),
-          null,
-          "The directory has become empty or absent; check that its volume is mounted");
-    }
-  }
-
-  private boolean isRootEmpty() throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
-      return !children.iterator().hasNext();
-    } catch (NoSuchFileException e) {
-      return true;
-    }
   }
 
   /** Returns the attributes of {@code path}, or empty if it does not exist. */
   Optional<BasicFileAttributes> findAttributes(Path path) throws IOException {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      hasFoundEntry = true;
+      if (attributes.isRegularFile()) {
+        identity.recordFile(path);
+      }
       return Optional.of(attributes);
     } catch (NoSuchFileException e) {
       // Newer JDKs report ENOTDIR with this type too.
       if (Files.isRegularFile(root)) {
         throw new NotDirectoryException(root.toString());
       }
-      checkRootPresent();
+      identity.checkUnchanged();
       return Optional.empty();
     } catch (FileSystemException e) {
       // ENOTDIR has no exception type: it occurs when a prefix of the key is itself an object.
@@ -123,7 +105,7 @@ final class DirectoryLister {
       }
     }
     if (keys.isEmpty()) {
-      checkRootPresent();
+      identity.checkUnchanged();
     }
     keys.remove(DurableFileWriter.STAGING_DIRECTORY);
     return keys;

@@ -37,14 +37,14 @@ final class DurableFileWriter {
   }
 
   private final Path root;
-  private final DirectoryLister lister;
+  private final RootIdentity identity;
   private final Path stagingDirectory;
   private final ChangeIntents intents;
   private volatile boolean initialized;
   private volatile long nextSweepNanos = System.nanoTime();
 
-  DurableFileWriter(Path root, DirectoryLister lister) {
-    this.lister = lister;
+  DurableFileWriter(Path root, RootIdentity identity) {
+    this.identity = identity;
     this.root = root;
     this.stagingDirectory = root.resolve(STAGING_DIRECTORY);
     this.intents = new ChangeIntents(root, stagingDirectory);
@@ -170,10 +170,11 @@ final class DurableFileWriter {
 
   /** Runs at the first write, so that a reader needs no write permission. */
   private void initializeRoot() throws IOException {
+    identity.checkUnchanged();
     if (initialized) {
       return;
     }
-    lister.checkRootPresent();
+
     Files.createDirectories(stagingDirectory);
     for (Path directory = root.getParent();
         directory != null && Files.isWritable(directory) && Files.isReadable(directory);

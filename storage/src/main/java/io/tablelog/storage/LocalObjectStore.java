@@ -47,8 +47,9 @@ public final class LocalObjectStore implements ObjectStore {
   /** Opens the store in {@code rootDirectory}, which the first write creates if necessary. */
   public LocalObjectStore(Path rootDirectory) {
     this.root = rootDirectory.toAbsolutePath().normalize();
-    this.lister = new DirectoryLister(root);
-    this.writer = new DurableFileWriter(root, lister);
+    RootIdentity identity = new RootIdentity(root);
+    this.lister = new DirectoryLister(root, identity);
+    this.writer = new DurableFileWriter(root, identity);
   }
 
   @Override

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,15 +24,17 @@ class LocalObjectStoreTest extends ObjectStoreContract {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failsWhileTheVolumeOfAStoreThatItHasReadIsAbsent(boolean isRootTheMountPoint)
+  void failsWhileTheVolumeOfAStoreThatItHasReadIsAbsent(boolean isRootCreatedAgain)
       throws Exception {
     store.putObject("key", new byte[1]).join();
     Path root = temporaryDirectory.resolve("store");
     try (ObjectStore reader = createStore()) {
       assertThat(reader.getObject("key").join()).isPresent();
       Path volume = Files.move(root, temporaryDirectory.resolve("volume"));
-      if (isRootTheMountPoint) {
-        Files.createDirectory(root);
+      if (isRootCreatedAgain) {
+        try (ObjectStore newProcess = createStore()) {
+          newProcess.putObject("probe", new byte[1]).join();
+        }
       }
 
       assertThatThrownBy(reader.getObject("key")::join).hasMessageContaining("mounted");
@@ -41,7 +42,10 @@ class LocalObjectStoreTest extends ObjectStoreContract {
       assertThatThrownBy(reader.createIfAbsent("next", new byte[1])::join)
           .hasMessageContaining("mounted");
 
-      Files.move(volume, root, StandardCopyOption.REPLACE_EXISTING);
+      if (isRootCreatedAgain) {
+        Files.move(root, temporaryDirectory.resolve("hidden"));
+      }
+      Files.move(volume, root);
       assertThat(reader.createIfAbsent("next", new byte[1]).join()).isEqualTo(CreateResult.CREATED);
     }
   }

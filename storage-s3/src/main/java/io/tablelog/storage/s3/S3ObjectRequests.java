@@ -5,12 +5,14 @@ import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
 import io.tablelog.storage.ThrottledException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -139,7 +141,10 @@ final class S3ObjectRequests {
         key,
         (client, overrides) -> {
           try (ResponseInputStream<GetObjectResponse> body =
-              client.getObject(request.overrideConfiguration(overrides).build())) {
+              client.getObject(
+                  request.overrideConfiguration(overrides).build(),
+                  // Any other timeout starts a thread that never ends.
+                  ResponseTransformer.toInputStream(Duration.ZERO))) {
             return Optional.of(reader.readBody(body));
           } catch (S3Exception response) {
             if (S3Errors.isKeyAbsent(response)) {

@@ -341,6 +341,18 @@ class S3FailureTest {
         .containsNull();
   }
 
+  /** That thread never ends, so it would keep the class loader of a finished Flink job. */
+  @Test
+  void readsWithoutTheTimeoutThreadOfTheSdk() throws IOException {
+    ObjectStore store = openStore(startServer(exchange -> sendBody(exchange, 200, "x")));
+
+    assertThat(store.getRange("key", 0, 1).join()).hasSize(1);
+
+    assertThat(Thread.getAllStackTraces().keySet())
+        .extracting(Thread::getName)
+        .noneMatch(name -> name.startsWith("response-input-stream"));
+  }
+
   private static void assertFailure(CompletableFuture<?> future, boolean expectedRetryable) {
     assertThatThrownBy(future::join)
         .cause()

@@ -1,0 +1,48 @@
+package io.tablelog.storage;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the directory in which a store has found objects from another one at the same path, such as
+ * an empty mount point. Thread-safe.
+ */
+final class RootIdentity {
+  private final Path root;
+  private volatile @Nullable Observation observation;
+
+  /** The device number is omitted, because it may change with each mount. */
+  private record Observation(Object rootInode, Path lastFile) {}
+
+  RootIdentity(Path root) {
+    this.root = root;
+  }
+
+  void recordFile(Path file) throws IOException {
+    checkUnchanged();
+    Observation last = observation;
+    observation = new Observation(last == null ? readInode() : last.rootInode(), file);
+  }
+
+  void checkUnchanged() throws IOException {
+    Observation last = observation;
+    if (last == null || (Files.exists(root) && last.rootInode().equals(readInode()))) {
+      return;
+    }
+    // Some file systems do not keep inode numbers.
+    if (!Files.exists(last.lastFile())) {
+      throw new FileSystemException(
+          root.toString(),
+          null,
+          "The directory is absent or was replaced; check that its volume is mounted");
+    }
+    observation = new Observation(readInode(), last.lastFile());
+  }
+
+  private Object readInode() throws IOException {
+    return Files.getAttribute(root, "unix:ino");
+  }
+}
