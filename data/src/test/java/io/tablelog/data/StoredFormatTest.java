@@ -34,8 +34,12 @@ final class StoredFormatTest extends WarehouseTest {
   @BeforeEach
   void extractFixture() throws IOException {
     tableDirectory = directory.resolve("warehouse").resolve(FormatFixture.TABLE);
+    extractTable("format-1.zip", tableDirectory);
+  }
+
+  static void extractTable(String archiveName, Path tableDirectory) throws IOException {
     try (FileSystem archive =
-            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures/format-1.zip"));
+            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures", archiveName));
         Stream<Path> paths = Files.walk(archive.getPath(FormatFixture.TABLE))) {
       for (Path source : paths.filter(Files::isRegularFile).toList()) {
         Path target = tableDirectory.resolveSibling(source.toString());

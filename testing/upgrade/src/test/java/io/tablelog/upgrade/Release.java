@@ -13,19 +13,25 @@ import java.nio.file.Path;
 enum Release {
   /** The archive that the system property {@code upgrade.archive} names. */
   OLD,
+  /**
+   * The archive of the release with format version 2, which {@code upgrade.secondArchive} names.
+   */
+  SECOND,
   /** This checkout. */
   NEW;
 
-  private static final Path OLD_DIRECTORY = Path.of("target/old-release").toAbsolutePath();
+  private Path getDirectory() {
+    return Path.of("target/releases", name()).toAbsolutePath();
+  }
 
-  static void extractOldArchive() throws IOException, InterruptedException {
-    String archive = System.getProperty("upgrade.archive");
-    assertThat(archive).as("The property upgrade.archive, which the run script sets").isNotNull();
-    Files.createDirectories(OLD_DIRECTORY);
-    MoreFiles.deleteDirectoryContents(OLD_DIRECTORY, RecursiveDeleteOption.ALLOW_INSECURE);
+  void extractArchive(String property) throws IOException, InterruptedException {
+    String archive = System.getProperty(property);
+    assertThat(archive).as("The property %s, which the run script sets", property).isNotNull();
+    Files.createDirectories(getDirectory());
+    MoreFiles.deleteDirectoryContents(getDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     Process tar =
         new ProcessBuilder("tar", "-xzf", archive, "--strip-components=1")
-            .directory(OLD_DIRECTORY.toFile())
+            .directory(getDirectory().toFile())
             .start();
     assertThat(tar.waitFor()).as("The exit code of extracting %s", archive).isZero();
   }
@@ -34,7 +40,7 @@ enum Release {
   String getClassPath() {
     return this == NEW
         ? System.getProperty("java.class.path")
-        : OLD_DIRECTORY.resolve("lib/*")
+        : getDirectory().resolve("lib/*")
             + File.pathSeparator
             + Path.of("target/test-classes").toAbsolutePath();
   }

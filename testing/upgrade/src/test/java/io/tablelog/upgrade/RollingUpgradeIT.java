@@ -2,7 +2,6 @@ package io.tablelog.upgrade;
 
 import static io.tablelog.upgrade.ClientProgram.TABLE;
 import static io.tablelog.upgrade.Release.NEW;
-import static io.tablelog.upgrade.Release.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
@@ -26,10 +25,10 @@ class RollingUpgradeIT extends UpgradeFixture {
     List<String> servers = allocateAddresses(3);
     List<JavaProcess> oldServers = new ArrayList<>();
     for (int index = 0; index < servers.size(); index++) {
-      oldServers.add(startServer(OLD, servers, index));
+      oldServers.add(startServer(getOldRelease(), servers, index));
     }
-    streamsByWriterId.put("old-1", startClient(OLD, servers, "stream", "old-1"));
-    streamsByWriterId.put("old-2", startClient(OLD, servers, "stream", "old-2"));
+    streamsByWriterId.put("old-1", startClient(getOldRelease(), servers, "stream", "old-1"));
+    streamsByWriterId.put("old-2", startClient(getOldRelease(), servers, "stream", "old-2"));
     streamsByWriterId.put("new", startClient(NEW, servers, "stream", "new"));
     awaitProgress();
 
@@ -37,7 +36,7 @@ class RollingUpgradeIT extends UpgradeFixture {
       oldServers.get(index).process().destroy();
       oldServers.get(index).process().waitFor();
       startServer(NEW, servers, index);
-      runCommand(OLD, servers, "compact", TABLE);
+      runCommand(getOldRelease(), servers, "compact", TABLE);
       awaitProgress();
     }
     runCommand(NEW, servers, "upgrade", TABLE);

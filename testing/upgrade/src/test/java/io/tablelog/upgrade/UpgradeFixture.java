@@ -37,13 +37,19 @@ abstract class UpgradeFixture {
 
   @BeforeAll
   static void extractOldRelease() throws Exception {
-    Release.extractOldArchive();
+    Release.OLD.extractArchive("upgrade.archive");
+    Release.SECOND.extractArchive("upgrade.secondArchive");
+  }
+
+  /** Returns the release that creates the table. */
+  Release getOldRelease() {
+    return Release.OLD;
   }
 
   @BeforeEach
   void createTable() throws Exception {
-    runCommand(Release.OLD, List.of(), "create", TABLE, "--schema", "id bigint, tag string");
-    runCommand(Release.OLD, List.of(), "append", TABLE, writeRows("0,a"), "--no-batch-id");
+    runCommand(getOldRelease(), List.of(), "create", TABLE, "--schema", "id bigint, tag string");
+    runCommand(getOldRelease(), List.of(), "append", TABLE, writeRows("0,a"), "--no-batch-id");
     catalog = Catalog.openWarehouse(getWarehouse().toString());
     table = catalog.loadTable(TABLE);
   }
