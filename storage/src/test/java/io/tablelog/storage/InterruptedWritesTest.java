@@ -22,7 +22,7 @@ class InterruptedWritesTest {
     Instant writeTime = Instant.now().minus(Duration.ofHours(2));
 
     assertThat(
-            new DurableFileWriter(root, new DirectoryLister(root))
+            new DurableFileWriter(root, new RootIdentity(root))
                 .createFile(
                     root.resolve("key"),
                     path ->
