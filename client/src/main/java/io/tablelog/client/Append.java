@@ -82,11 +82,7 @@ public final class Append implements TableWrite {
   private DefinitionCheck createDefaultCheck() {
     List<Schema> written =
         returnedSchemas.isEmpty() ? List.of(initialSchema) : List.copyOf(returnedSchemas);
-    return current ->
-        written.stream()
-            .flatMap(
-                schema ->
-                    DefinitionCheck.rejectReplacedFields(schema).findConflict(current).stream())
-            .findFirst();
+    return DefinitionChecks.combineChecks(
+        written.stream().map(DefinitionCheck::rejectReplacedFields).toList());
   }
 }

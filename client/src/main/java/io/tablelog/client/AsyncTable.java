@@ -196,17 +196,31 @@ public final class AsyncTable {
   /** Returns the first page of {@link Table#readChanges}. */
   public CompletableFuture<VersionPage<Change>> readChanges(
       long afterVersion, long throughVersion, Predicate predicate) {
+    return bindFeedPredicate(predicate)
+        .thenCompose(bound -> readBoundChanges(afterVersion, throughVersion, bound));
+  }
+
+  /**
+   * Like {@link #readChanges}, but {@code predicate} has field ids instead of names, so that all
+   * pages filter on the same columns whatever is renamed meanwhile.
+   */
+  public CompletableFuture<VersionPage<Change>> readBoundChanges(
+      long afterVersion, long throughVersion, BoundPredicate predicate) {
     return Failures.callTranslated(
-        () -> {
-          CompletableFuture<BoundPredicate> bound =
-              predicate.equals(Predicates.alwaysTrue())
-                  ? completedFuture(BoundPredicate.ALWAYS_TRUE)
-                  : getSnapshot(Duration.ZERO).thenApply(head -> head.bindPredicate(predicate));
-          return bound.thenCompose(
-              filter ->
-                  new ChangeReader(session, /* acceptsRedacted= */ true)
-                      .readChanges(afterVersion, throughVersion, filter));
-        });
+        () ->
+            new ChangeReader(session, /* acceptsRedacted= */ true)
+                .readChanges(afterVersion, throughVersion, predicate));
+  }
+
+  /** Binds to the head's schema, or to the last one that the handle saw of a dropped table. */
+  CompletableFuture<BoundPredicate> bindFeedPredicate(Predicate predicate) {
+    if (predicate.equals(Predicates.alwaysTrue())) {
+      return completedFuture(BoundPredicate.ALWAYS_TRUE);
+    }
+    return Futures.recoverFailure(
+        getSnapshot(Duration.ZERO).thenApply(head -> head.bindPredicate(predicate)),
+        TableNotFoundException.class,
+        dropped -> completedFuture(predicate.bindToSchema(getDefinition().getSchema())));
   }
 
   public CompletableFuture<Boolean> upgradeFormat() {

@@ -24,6 +24,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,11 @@ public final class AsyncTransaction {
   private Snapshot snapshot;
   private long restoredVersion;
   private @Nullable AlterTable alteration;
+
+  /** Schema changes that the read version's definition already reflects. */
+  private List<SchemaChange> redundantChanges = List.of();
+
+  private @Nullable DefinitionCheck definitionCheck;
 
   AsyncTransaction(TableSession session, HeldLease lease, Snapshot snapshot) {
     this.session = session;
@@ -118,10 +124,12 @@ public final class AsyncTransaction {
           snapshot.getDefinition().applyChanges(changes.toArray(SchemaChange[]::new));
       if (altered.equals(snapshot.getDefinition())) {
         alteration = null;
+        redundantChanges = List.copyOf(changes);
         return;
       }
       TableFormats.requireVersion2(
           snapshot.getFormat(), session.getName(), "A write that changes the schema");
+      redundantChanges = List.of();
       alteration =
           AlterTable.newBuilder()
               .setBaseDefinitionVersion(snapshot.getDefinitionVersion())
@@ -149,7 +157,15 @@ public final class AsyncTransaction {
 
   public void replaceVector(DataFile file, DeletionVector vector) {
     TableFormats.requireVersion2(getSnapshot().getFormat(), session.getName(), "A deletion vector");
-    commit.replaceVector(file, vector);
+    synchronized (commit) {
+      checkState(
+          file.findDeletionVector().isPresent()
+              || !compactionScans.isEmpty()
+              || TableProperties.allowsDeletionVectors(getDefinition()),
+          "Table %s has the property deletion-vectors=false; rewrite the file instead",
+          session.getName());
+      commit.replaceVector(file, vector);
+    }
   }
 
   public void cancelAdditions(Collection<DataFile> files) {
@@ -161,7 +177,10 @@ public final class AsyncTransaction {
   }
 
   public void setDefinitionCheck(DefinitionCheck check) {
-    commit.setDefinitionCheck(check);
+    synchronized (commit) {
+      commit.checkModifiable();
+      definitionCheck = check;
+    }
   }
 
   public void setOperation(String operation) {
@@ -234,7 +253,7 @@ public final class AsyncTransaction {
     return Failures.callTranslated(
         () -> {
           CommitRequest.Builder request = createRequest();
-          DefinitionCheck check = commit.getDefinitionCheck(this::createDefaultCheck);
+          DefinitionCheck check = createCheck();
           return commit
               .stageRemovals()
               .thenCompose(
@@ -264,8 +283,7 @@ public final class AsyncTransaction {
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {
     return completeRemovals()
-        .thenCompose(
-            unused -> commit.sendRequest(batch, this::createRequest, this::createDefaultCheck))
+        .thenCompose(unused -> commit.sendRequest(batch, this::createRequest, this::createCheck))
         .exceptionallyCompose(failure -> resolveUnsentCommit(batch, failure))
         .whenComplete(
             (committed, failure) -> {
@@ -385,12 +403,30 @@ public final class AsyncTransaction {
                     : CommitResponse.getDefaultInstance());
   }
 
-  /** A compaction and a restore identify fields by id, so no name matters to them. */
-  private DefinitionCheck createDefaultCheck() {
+  private DefinitionCheck createCheck() {
     synchronized (commit) {
-      return restoredVersion == 0 && compactionScans.isEmpty() && commit.hasAddedFiles()
-          ? DefinitionCheck.rejectReplacedFields(snapshot.getDefinition().getSchema())
-          : DefinitionCheck.NONE;
+      // A compaction and a restore identify fields by id, and delete no row of their own.
+      boolean isWrite = restoredVersion == 0 && compactionScans.isEmpty();
+      List<DefinitionCheck> checks = new ArrayList<>();
+      if (definitionCheck != null) {
+        checks.add(definitionCheck);
+      } else if (isWrite && commit.hasAddedFiles()) {
+        checks.add(DefinitionCheck.rejectReplacedFields(snapshot.getDefinition().getSchema()));
+      }
+      if (!redundantChanges.isEmpty()) {
+        checks.add(DefinitionChecks.requireNoEffect(redundantChanges));
+      }
+      if (isWrite && commit.hasAddedVectors()) {
+        TableDefinition altered = alteration == null ? null : getDefinition();
+        checks.add(
+            current ->
+                TableProperties.allowsDeletionVectors(altered == null ? current : altered)
+                        || !commit.addsFirstVector()
+                    ? Optional.empty()
+                    : Optional.of(
+                        "The table has turned off deletion vectors, which this transaction adds"));
+      }
+      return DefinitionChecks.combineChecks(checks);
     }
   }
 

@@ -14,6 +14,7 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.TableService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,7 +84,7 @@ final class BatchHistory {
     if (mismatch.isPresent()) {
       throw Failures.translateRefusal(mismatch.get());
     }
-    return confirmDuplicate(service, table, batch, operation, original.getVersion())
+    return confirmDuplicate(service, table, batch, operation, original.getVersion(), entry -> false)
         .thenApply(Optional::of);
   }
 
@@ -96,11 +97,22 @@ final class BatchHistory {
     return session.sendRead(selection.setBatch(batch.toKey(session.getIncarnation())));
   }
 
-  /** Returns the duplicate of {@code batch} in {@code version}, unless its operation differs. */
+  /**
+   * Returns the duplicate of {@code batch} in {@code version}, unless its operation differs.
+   *
+   * @param isOwnEntry recognizes the entry of a resent request, which is no duplicate to its
+   *     caller. For a generated batch id, it gets only the batch key.
+   */
   static CompletableFuture<Committed> confirmDuplicate(
-      TableService service, String table, BatchId batch, String operation, long version) {
+      TableService service,
+      String table,
+      BatchId batch,
+      String operation,
+      long version,
+      Predicate<Entry> isOwnEntry) {
     if (batch.isGenerated()) {
-      return completedFuture(new Committed(version, true));
+      Entry key = Entry.newBuilder().setBatch(batch.toKey(TableSession.NO_INCARNATION)).build();
+      return completedFuture(new Committed(version, !isOwnEntry.test(key)));
     }
     return service
         .readChanges(
@@ -128,7 +140,9 @@ final class BatchHistory {
                             operation),
                     dataVersion);
               }
-              return describeDuplicate(service, table, batch, dataVersion);
+              return isOwnEntry.test(entry)
+                  ? completedFuture(new Committed(dataVersion, false))
+                  : describeDuplicate(service, table, batch, dataVersion);
             });
   }
 

@@ -9,6 +9,7 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.StagedFiles;
@@ -53,6 +54,7 @@ final class PendingCommit {
 
   private volatile Consumer<List<DataFile>> previewListener = files -> {};
   private boolean hasAddedFiles;
+  private boolean hasAddedVectors;
   private boolean hasUnnumberedRemoval;
   private String operation;
   private @Nullable DefinitionCheck definitionCheck;
@@ -105,7 +107,7 @@ final class PendingCommit {
     return operation;
   }
 
-  synchronized DefinitionCheck getDefinitionCheck(Supplier<DefinitionCheck> defaultCheck) {
+  private synchronized DefinitionCheck getDefinitionCheck(Supplier<DefinitionCheck> defaultCheck) {
     return definitionCheck != null ? definitionCheck : defaultCheck.get();
   }
 
@@ -117,6 +119,7 @@ final class PendingCommit {
     checkModifiable();
     added.addFiles(describeAsNew(files));
     hasAddedFiles |= !files.isEmpty();
+    hasAddedVectors |= files.stream().anyMatch(PendingCommit::hasVector);
     files.stream()
         .filter(file -> !file.listObjectPaths().stream().allMatch(allocator::hasAllocated))
         .forEach(foreignAdditions::add);
@@ -137,6 +140,7 @@ final class PendingCommit {
     }
     added.removeFiles(replacement);
     added.addFiles(replacement);
+    hasAddedVectors = true;
     if (!allocator.hasAllocated(vector.path())) {
       foreignAdditions.add(file);
     }
@@ -193,6 +197,20 @@ final class PendingCommit {
     return hasAddedFiles;
   }
 
+  synchronized boolean hasAddedVectors() {
+    return hasAddedVectors;
+  }
+
+  /** Returns whether a path that has no deletion vector would get one. */
+  synchronized boolean addsFirstVector() {
+    return added.listFiles().stream()
+        .anyMatch(file -> hasVector(file) && !hasVector(removed.findFile(file)));
+  }
+
+  private static boolean hasVector(@Nullable DataFile file) {
+    return file != null && file.findDeletionVector().isPresent();
+  }
+
   synchronized boolean removesFile(DataFile file) {
     return file.equals(removed.findFile(file));
   }
@@ -242,7 +260,12 @@ final class PendingCommit {
       Supplier<DefinitionCheck> defaultCheck) {
     return Futures.callOperation(
         () -> {
-          SentRequest attempt = prepareRequest(batch, template, defaultCheck);
+          boolean isFirstCall;
+          SentRequest attempt;
+          synchronized (this) {
+            isFirstCall = sent == null;
+            attempt = prepareRequest(batch, template, defaultCheck);
+          }
           return attempt
               .request()
               .exceptionally(
@@ -254,7 +277,11 @@ final class PendingCommit {
                   request -> {
                     long sentNanos = session.getScheduler().getNanoTime();
                     return session
-                        .sendCommit(request, attempt.check(), previewListener)
+                        .sendCommit(
+                            request,
+                            attempt.check(),
+                            previewListener,
+                            entry -> isFirstCall && isOwnEntry(entry))
                         .whenComplete(
                             (committed, failure) -> {
                               if (failure == null) {
@@ -352,6 +379,15 @@ final class PendingCommit {
     return removed.containsPath(addition)
         ? addition.findDeletionVector().map(DeletionVector::path).stream()
         : addition.listObjectPaths().stream();
+  }
+
+  /** No other write has this one's generated batch id, transaction lease or upload. */
+  private boolean isOwnEntry(Entry entry) {
+    return BatchId.fromEntry(entry).equals(generateBatchId())
+        || entry.getData().getTransactionLeaseId() == upload.leaseId()
+        || entry.getData().getUploadsList().stream()
+            .anyMatch(
+                consumed -> upload.equals(new Upload(consumed.getLeaseId(), consumed.getNumber())));
   }
 
   private void recordCommit(DataChange change, Committed committed, long sentNanos) {

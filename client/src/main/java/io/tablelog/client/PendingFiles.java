@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -48,7 +50,7 @@ final class PendingFiles {
     for (DataFile file : additions) {
       boolean isNew = !containsPath(file);
       files.addFiles(List.of(file));
-      if (isNew && !withdrawn.remove(file)) {
+      if (isNew && !tryReinstateFile(file)) {
         unstaged.add(file);
       }
     }
@@ -100,12 +102,23 @@ final class PendingFiles {
     NavigableSet<DataFile> withdrawnNow = new TreeSet<>(withdrawn);
     List<DataFile> unstagedNow = List.copyOf(unstaged);
     return staged.thenCombine(
-        describeFiles.apply(
-            unstagedNow.stream().map(file -> descriptions.getOrDefault(file, file)).toList()),
+        describeFiles.apply(unstagedNow.stream().map(this::findDescription).toList()),
         (base, added) -> {
           Streams.forEachPair(unstagedNow.stream(), added.stream(), descriptions::put);
           return base.amendSet(withdrawnNow, added);
         });
+  }
+
+  /** Undoes the withdrawal of a staged file, unless {@code file} has other statistics. */
+  private boolean tryReinstateFile(DataFile file) {
+    return withdrawn.contains(file)
+        && requireNonNull(withdrawn.floor(file)).hasContentOf(file)
+        && withdrawn.remove(file);
+  }
+
+  private DataFile findDescription(DataFile file) {
+    DataFile described = descriptions.getOrDefault(file, file);
+    return described.hasContentOf(file) ? described : file;
   }
 
   private long estimateAmendedByteCount() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
@@ -18,6 +19,7 @@ import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks once that a client and its servers use the same store, before a commit refers to objects
@@ -25,8 +27,10 @@ import java.util.concurrent.CompletableFuture;
  * a bucket of one name. Thread-safe.
  */
 final class StoreIdentity {
+  private static final Duration EARLY_READ_TIMEOUT = Duration.ofSeconds(30);
+
   private final ObjectStore warehouse;
-  private volatile boolean isChecked;
+  private volatile @Nullable CompletableFuture<Void> comparison;
 
   StoreIdentity(ObjectStore warehouse) {
     this.warehouse = warehouse;
@@ -37,14 +41,23 @@ final class StoreIdentity {
     return new ServerConnection() {
       @Override
       public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
-        if (isChecked || !refersToObjects(request)) {
-          return connection.sendRequest(request, context);
+        if (refersToObjects(request)) {
+          return checkStore(connection, request.getTable(), context)
+              .thenCompose(unused -> connection.sendRequest(request, context));
         }
-        var read = TableSession.selectAtLeast(0).setTable(request.getTable()).build();
-        return connection
-            .sendRequest(new TableRequest.SnapshotRead(read, false), context)
-            .thenCompose(head -> compareLogObject(request.getTable(), head))
-            .thenCompose(unused -> connection.sendRequest(request, context));
+        CompletableFuture<R> response = connection.sendRequest(request, context);
+        if (request instanceof TableRequest.Commit commit
+            && commit.message().getRecord().hasOpenLease()) {
+          // The check overlaps the uploads. If it fails, the commit repeats it.
+          var unused =
+              response.thenCompose(
+                  opened ->
+                      checkStore(
+                          connection,
+                          request.getTable(),
+                          RequestContext.createWithTimeout(EARLY_READ_TIMEOUT)));
+        }
+        return response;
       }
 
       @Override
@@ -52,6 +65,26 @@ final class StoreIdentity {
         return connection.pingServer(timeout);
       }
     };
+  }
+
+  private CompletableFuture<Void> checkStore(
+      ServerConnection connection, String table, RequestContext context) {
+    CompletableFuture<Void> started = comparison;
+    if (started != null && !started.isCompletedExceptionally()) {
+      return started;
+    }
+    ReadRequest read = TableSession.selectAtLeast(0).setTable(table).build();
+    return connection
+        .sendRequest(new TableRequest.SnapshotRead(read, false), context)
+        .thenCompose(
+            head -> {
+              if (head.getLogSequence() == 0) {
+                return completedFuture(null);
+              }
+              CompletableFuture<Void> compared = compareLogObject(table, head);
+              comparison = compared;
+              return compared;
+            });
   }
 
   private static boolean refersToObjects(TableRequest<?> request) {
@@ -70,9 +103,6 @@ final class StoreIdentity {
    * it.
    */
   private CompletableFuture<Void> compareLogObject(String table, ReadResponse head) {
-    if (head.getLogSequence() == 0) {
-      return completedFuture(null);
-    }
     String key = table + "/" + LogFile.getKey(head.getLogSequence());
     CompletableFuture<Void> compared =
         warehouse
@@ -88,17 +118,14 @@ final class StoreIdentity {
                 });
     // A client that may not read the log cannot compare the stores.
     return Futures.recoverFailure(
-            compared,
-            StorageException.class,
-            failure ->
-                failure.isRetryable()
-                    ? failedFuture(
-                        new ServiceException(
-                            Code.STORAGE_UNAVAILABLE,
-                            String.valueOf(failure.getMessage()),
-                            failure))
-                    : completedFuture(null))
-        .thenRun(() -> isChecked = true);
+        compared,
+        StorageException.class,
+        failure ->
+            failure.isRetryable()
+                ? failedFuture(
+                    new ServiceException(
+                        Code.STORAGE_UNAVAILABLE, String.valueOf(failure.getMessage()), failure))
+                : completedFuture(null));
   }
 
   private static boolean hasOtherChecksum(StoredObject stored, ReadResponse head) {

@@ -3,6 +3,7 @@ package io.tablelog.client;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.Verification;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
@@ -238,8 +239,16 @@ public final class Table {
    * name, and {@link TableNotFoundException} on reaching the drop of this table.
    */
   public Iterable<Change> readChanges(long afterVersion, long throughVersion, Predicate predicate) {
-    return iterateVersions(
-        afterVersion, throughVersion, after -> table.readChanges(after, throughVersion, predicate));
+    return () -> {
+      CompletableFuture<BoundPredicate> bound = table.bindFeedPredicate(predicate);
+      return iterateVersions(
+              afterVersion,
+              throughVersion,
+              after ->
+                  bound.thenCompose(
+                      filter -> table.readBoundChanges(after, throughVersion, filter)))
+          .iterator();
+    };
   }
 
   /** Returns the open leases. */

@@ -136,7 +136,8 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
   /** Refuses a location that holds objects but no log. Yields {@code head}, or a newer one. */
   private CompletableFuture<ReadResponse> checkLocation(ReadResponse head) {
     ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
-    return Failures.callTranslated(() -> store.listObjects("", ""))
+    return Failures.callTranslated(
+            () -> catalog.createStorageCalls().callForCommit(() -> store.listObjects("", "")))
         .thenCompose(
             page ->
                 page.objects().stream()

@@ -216,19 +216,35 @@ final class TableSession {
     return request.setTable(getName()).build();
   }
 
-  /** Fails with the public exceptions of a commit. */
+  /**
+   * Commits a request with a newly generated batch id. Fails with the public exceptions of a
+   * commit.
+   */
   CompletableFuture<Committed> sendCommit(CommitRequest request) {
-    return sendCommit(request, DefinitionCheck.NONE, files -> {});
+    return sendCommit(request, DefinitionCheck.NONE, files -> {}, entry -> true);
   }
 
   /** Like the other form, for a request that depends on the definition or may accept a preview. */
   CompletableFuture<Committed> sendCommit(
       CommitRequest request, DefinitionCheck check, Consumer<List<DataFile>> previewListener) {
+    return sendCommit(request, check, previewListener, entry -> false);
+  }
+
+  /**
+   * Like the other form, but reports no duplicate if a copy of this request logged the original.
+   */
+  CompletableFuture<Committed> sendCommit(
+      CommitRequest request,
+      DefinitionCheck check,
+      Consumer<List<DataFile>> previewListener,
+      java.util.function.Predicate<Entry> isOwnEntry) {
     DefinitionCondition condition =
         new DefinitionCondition(this, check, sent -> submitCommit(sent, previewListener));
     return Futures.callOperation(() -> condition.sendRequest(request))
         .thenApply(RefusalException::requireAccepted)
-        .thenCompose(accepted -> headReads.acknowledgeCommit(() -> recordCommit(request, accepted)))
+        .thenCompose(
+            accepted ->
+                headReads.acknowledgeCommit(() -> recordCommit(request, accepted, isOwnEntry)))
         .exceptionally(
             failure -> {
               throw Failures.translateCommitFailure(failure);
@@ -251,7 +267,8 @@ final class TableSession {
             });
   }
 
-  private CompletableFuture<Committed> recordCommit(CommitRequest request, Accepted accepted) {
+  private CompletableFuture<Committed> recordCommit(
+      CommitRequest request, Accepted accepted, java.util.function.Predicate<Entry> isOwnEntry) {
     long version = accepted.getVersion();
     recordVersion(version);
     if (!accepted.getDuplicate()) {
@@ -265,7 +282,12 @@ final class TableSession {
     Entry entry = request.getRecord().getEntry();
     CompletableFuture<Committed> duplicate =
         BatchHistory.confirmDuplicate(
-                service, getName(), BatchId.fromEntry(entry), entry.getOperation(), version)
+                service,
+                getName(),
+                BatchId.fromEntry(entry),
+                entry.getOperation(),
+                version,
+                isOwnEntry)
             .exceptionally(
                 failure -> {
                   throw Failures.translateConfirmationFailure(failure);

@@ -14,6 +14,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,28 @@ class CommitOutcomeTest extends InterceptedFixture {
           .isInstanceOf(IllegalArgumentException.class);
 
       assertThatThrownBy(() -> addFiles(append, "a", 1)).isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void reportsNoDuplicateToTheCallWhoseFirstCopyLanded() {
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    try (Append append = handle.beginAppend().join();
+        Append rerun = handle.beginAppend().join();
+        Append unnamed = handle.beginAppend().join()) {
+      AsyncTransaction transaction = handle.beginTransaction().join();
+      List.of(append, rerun).forEach(write -> addFiles(write, "a", 1));
+      commitHandler =
+          request -> pool.submitCommit(request).thenCompose(lost -> pool.submitCommit(request));
+
+      assertThat(append.commitBatch(BATCH)).isEqualTo(new Committed(2, false));
+      assertThat(append.commitBatch(BATCH)).isEqualTo(new Committed(2, true));
+      assertThat(rerun.commitBatch(BATCH)).isEqualTo(new Committed(2, true));
+      assertThat(unnamed.commitWithoutBatchId()).isEqualTo(new Committed(3, false));
+      assertThat(transaction.commitBatch(BatchId.of("writer", 2)).join())
+          .isEqualTo(new Committed(4, false));
+      assertThat(handle.alterTable(List.of(SchemaChange.setProperty("a", "b"))).join())
+          .isEqualTo(new Committed(5, false));
     }
   }
 

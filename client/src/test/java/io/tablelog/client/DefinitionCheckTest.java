@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
@@ -176,6 +177,41 @@ class DefinitionCheckTest extends InterceptedFixture {
       other.alterTable(addColumn("y", BIGINT));
 
       assertThatThrownBy(transaction::checkConflicts).isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void refusesARedundantSchemaChangeOnlyIfAnotherCommitUndoesIt() {
+    SchemaChange change = setProperty("retention", "30d");
+    table.alterTable(change);
+    try (Transaction first = table.beginTransaction();
+        Transaction second = table.beginTransaction()) {
+      first.setSchemaChanges(change);
+      second.setSchemaChanges(change);
+      other.alterTable(addColumn("x", BIGINT));
+      assertThat(first.commitWithoutBatchId().version()).isEqualTo(4);
+      other.alterTable(setProperty("retention", "1h"));
+
+      assertThatThrownBy(second::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void givesNoFileItsFirstVectorWhileVectorsAreOff() {
+    appendFiles(table, "a", 2);
+    try (Transaction delete = table.beginTransaction()) {
+      List<DataFile> files = delete.scanFiles(hasTag("a"));
+      DeletionVector vector =
+          new DeletionVector(delete.getFileAllocator().allocateVectorPath(), 4, 40, 1, 1000);
+      delete.replaceVector(files.get(0), vector);
+      other.alterTable(setProperty("deletion-vectors", "false"));
+      delete.advanceReadVersion();
+
+      assertThatThrownBy(() -> delete.replaceVector(files.get(1), vector))
+          .isInstanceOf(IllegalStateException.class);
+      assertThatThrownBy(delete::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      delete.setSchemaChanges(setProperty("deletion-vectors", "true"));
+      assertThat(delete.commitWithoutBatchId().version()).isEqualTo(5);
     }
   }
 }

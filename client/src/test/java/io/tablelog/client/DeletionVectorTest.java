@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.SchemaChange;
@@ -147,10 +148,9 @@ class DeletionVectorTest extends DirectModeFixture {
       files.forEach(file -> expected.add(file.withDeletionVector(staged)));
       transaction.stageFiles();
       List<ObjectInfo> lists = listStagedLists(transaction);
-      table.alterTable(
-          SchemaChange.setProperty(
-              TableProperties.DELETION_VECTORS, Boolean.toString(!followsRefusal)));
+      table.alterTable(SchemaChange.dropColumn("id"));
       if (followsRefusal) {
+        transaction.recordRead(Predicates.equal("id", 1));
         transaction.requestHold(Duration.ofSeconds(1));
         assertThatThrownBy(transaction::commitWithoutBatchId)
             .isInstanceOf(CommitConflictException.class);

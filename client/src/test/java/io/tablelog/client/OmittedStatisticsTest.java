@@ -140,6 +140,26 @@ class OmittedStatisticsTest extends DirectModeFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsTheLastStatisticsOfAFileThatIsAddedAgainAfterStaging(boolean isAmendment) {
+    try (Transaction transaction = scores.beginTransaction()) {
+      DataFile.Builder file =
+          DataFile.builder().setPath(transaction.getFileAllocator().allocatePath()).setRowCount(10);
+      if (isAmendment) {
+        transaction.stageFiles();
+      }
+      List<DataFile> outdated = List.of(file.addStatistics(ID).build());
+      transaction.addFiles(outdated);
+      transaction.stageFiles();
+      transaction.cancelAdditions(outdated);
+      transaction.addFile(file.addStatistics(SCORE).build());
+      transaction.commitWithoutBatchId();
+    }
+
+    assertThat(scanAllStatistics()).containsExactly(List.of(ID, SCORE));
+  }
+
   private long appendFiles(int fileCount) {
     try (Append append = scores.beginAppend()) {
       append.addFiles(

@@ -9,6 +9,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.FileRedaction;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,10 @@ class RestoredFilesTest extends ScenarioTest {
   void restoresAFileThatAnEarlierRestoreHasRenumbered() {
     appendAndClose("a");
     AsyncTable table = openTable().table;
+    // After this many entries, a restore scans its version, whose file has no row ids.
+    for (int index = 0; index < 100; index++) {
+      loop.awaitResult(table.commitFiles(List.of(), createBatchId()));
+    }
     loop.awaitResult(table.upgradeFormat());
     long numberedVersion = model.getHead().number();
     deleteRows("a");

@@ -13,12 +13,14 @@ public final class ScenarioRunner {
   private ScenarioRunner() {}
 
   public static void main(String[] arguments) {
+    String methodName =
+        arguments[0].contains(".")
+            ? arguments[0]
+            : ScenarioRunner.class.getPackageName() + "." + arguments[0];
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
     LauncherFactory.create()
         .execute(
-            LauncherDiscoveryRequestBuilder.request()
-                .selectors(selectMethod(ScenarioRunner.class.getPackageName() + "." + arguments[0]))
-                .build(),
+            LauncherDiscoveryRequestBuilder.request().selectors(selectMethod(methodName)).build(),
             listener);
     for (Failure failure : listener.getSummary().getFailures()) {
       String message = failure.getException().toString();
