@@ -132,8 +132,7 @@ final class S3FileTransfers {
     UploadPartResponse response =
         retryOperation(
             () ->
-                transport.sendRequest(
-                    SdkHttpMethod.PUT,
+                transport.sendUpload(
                     key,
                     bytes.length,
                     (client, overrides) ->

@@ -118,7 +118,9 @@ final class S3ObjectRequests {
   }
 
   void putObject(String key, byte[] bytes) {
-    var unused = sendPut(key, bytes, request -> {}, response -> false);
+    var unused =
+        transport.sendUpload(
+            key, bytes.length, createPutCall(key, bytes, request -> {}, response -> false));
   }
 
   /** Consumes the content of an object. */
@@ -155,11 +157,21 @@ final class S3ObjectRequests {
         });
   }
 
-  /**
-   * Returns true if the object was written, and false for a response that {@code isRefusal}
-   * accepts.
-   */
+  /** Sends a conditional write, which waits for no upload, because commits use those. */
   private boolean sendPut(
+      String key,
+      byte[] bytes,
+      Consumer<PutObjectRequest.Builder> condition,
+      Predicate<S3Exception> isRefusal) {
+    return transport.sendRequest(
+        SdkHttpMethod.PUT, key, bytes.length, createPutCall(key, bytes, condition, isRefusal));
+  }
+
+  /**
+   * The call returns true if the object was written, and false for a response that {@code
+   * isRefusal} accepts.
+   */
+  private S3Transport.Call<Boolean> createPutCall(
       String key,
       byte[] bytes,
       Consumer<PutObjectRequest.Builder> condition,
@@ -171,22 +183,18 @@ final class S3ObjectRequests {
             .bucket(transport.getBucket())
             .key(key)
             .applyMutation(condition);
-    return transport.sendRequest(
-        SdkHttpMethod.PUT,
-        key,
-        bytes.length,
-        (client, overrides) -> {
-          try {
-            client.putObject(
-                request.overrideConfiguration(overrides).build(), S3Transport.createBody(bytes));
-            return true;
-          } catch (S3Exception response) {
-            if (isRefusal.test(response)) {
-              return false;
-            }
-            throw response;
-          }
-        });
+    return (client, overrides) -> {
+      try {
+        client.putObject(
+            request.overrideConfiguration(overrides).build(), S3Transport.createBody(bytes));
+        return true;
+      } catch (S3Exception response) {
+        if (isRefusal.test(response)) {
+          return false;
+        }
+        throw response;
+      }
+    };
   }
 
   private static StoredObject readStoredObject(ResponseInputStream<GetObjectResponse> body)

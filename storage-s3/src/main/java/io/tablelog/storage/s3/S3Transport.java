@@ -35,6 +35,9 @@ final class S3Transport implements AutoCloseable {
   /** A body of this size fits a socket's send buffer, so writing it cannot block. */
   private static final int NONBLOCKING_BODY_BYTES = 8 << 10;
 
+  /** A request in the inbox usually has at most this size, and must not wait behind data files. */
+  private static final int MAX_UNLIMITED_BODY_BYTES = 64 << 10;
+
   /** The last failure explains any caller's timeout, so it must not name another caller's key. */
   private static final String ANY_REQUEST = "A storage request";
 
@@ -50,6 +53,7 @@ final class S3Transport implements AutoCloseable {
   private final WriteOptions writeOptions;
   private final EndpointBalancer<Route> balancer;
   private final ReadLimiter readLimiter = new ReadLimiter();
+  private final UploadWindow uploadWindow = new UploadWindow(System::nanoTime);
   private final SdkHttpClient httpClient;
   private final Lazy<SdkHttpClient> stsHttpClient;
   private final CredentialSource credentials;
@@ -155,6 +159,26 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
+  /** Like {@link #sendRequest} for a PUT, whose body first waits for its share of the link. */
+  <T> T sendUpload(String key, int bodyByteCount, Call<T> call) {
+    if (bodyByteCount <= MAX_UNLIMITED_BODY_BYTES) {
+      return sendRequest(SdkHttpMethod.PUT, key, bodyByteCount, call);
+    }
+    // The start of the client must not count as the upload's time.
+    var unused = awaitClient();
+    UploadWindow.Upload upload =
+        uploadWindow.enqueueUpload(bodyByteCount, computeUploadTimeout(bodyByteCount));
+    upload.admission.join();
+    boolean hasSucceeded = false;
+    try {
+      T result = sendRequest(SdkHttpMethod.PUT, key, bodyByteCount, call);
+      hasSucceeded = true;
+      return result;
+    } finally {
+      uploadWindow.finishUpload(upload, hasSucceeded);
+    }
+  }
+
   Optional<String> findLastFailure() {
     return lastFailure;
   }
@@ -175,10 +199,11 @@ final class S3Transport implements AutoCloseable {
       AwsRequestOverrideConfiguration overrides, int bodyByteCount) {
     return bodyByteCount <= NONBLOCKING_BODY_BYTES
         ? overrides
-        : overrides.toBuilder()
-            .apiCallAttemptTimeout(
-                requestTimeout.plusMillis(bodyByteCount / MIN_UPLOAD_BYTES_PER_MILLI))
-            .build();
+        : overrides.toBuilder().apiCallAttemptTimeout(computeUploadTimeout(bodyByteCount)).build();
+  }
+
+  private Duration computeUploadTimeout(int bodyByteCount) {
+    return requestTimeout.plusMillis(bodyByteCount / MIN_UPLOAD_BYTES_PER_MILLI);
   }
 
   private static String describeFailure(Throwable failure) {
