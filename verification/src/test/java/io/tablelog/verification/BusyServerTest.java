@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.message.CommitRequest;
@@ -80,6 +82,29 @@ class BusyServerTest extends ScenarioTest {
     assertThat(loop.awaitResult(client.runCleanup(NO_RETENTION)).oldestRetainedVersion())
         .isGreaterThan(1);
     assertThat(stopStreams()).isLessThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void reportsTheConflictOfADirectWriterWhoseHoldExpiresBeforeItsReceiptArrives() {
+    Cluster.Client client = cluster.startClient("direct", false);
+    storage.extraLatency =
+        request -> request.node().equals(client.node()) ? Duration.ofMillis(60) : Duration.ZERO;
+    CheckedTable direct = loop.awaitResult(CheckedTable.loadTable(cluster, client));
+    AsyncTransaction holder = loop.awaitResult(direct.table.beginTransaction());
+    holder.recordRead(RowFilter.matchTag("held").predicate());
+    holder.requestHold(Duration.ofMillis(20));
+    appendRow(openTable(), "held");
+    startStreams();
+
+    for (int lostHoldCount = 0; lostHoldCount < 2; lostHoldCount++) {
+      CompletableFuture<Committed> result = holder.commitWithoutBatchId();
+      loop.advanceTime(Duration.ofSeconds(5));
+      assertThat(result).isDone();
+      assertFailure(result, CommitConflictException.class);
+      assertThat(holder.isHolding()).isFalse();
+      assertThat(holder.getLostHoldCount()).isEqualTo(lostHoldCount);
+    }
+    assertThat(stopStreams()).isLessThan(Duration.ofSeconds(1));
   }
 
   @Test

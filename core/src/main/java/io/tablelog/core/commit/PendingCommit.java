@@ -50,6 +50,9 @@ final class PendingCommit {
   /** Whether an earlier request stored {@link #inboxCopy}, so that this one repeats its batch. */
   boolean hasResumedCopy;
 
+  /** Whether a copy was refused with a receipt, which a committer logs only with a hold. */
+  boolean hasLoggedHold;
+
   /** How often this process has stored the request in the inbox. */
   int storeCount;
 
@@ -113,6 +116,7 @@ final class PendingCommit {
     if (receipt != null && receipt.getIsRefused()) {
       inboxCopy = null;
       hasResumedCopy = false;
+      hasLoggedHold = true;
       return null;
     }
     return receipt == null

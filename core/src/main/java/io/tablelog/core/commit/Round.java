@@ -185,7 +185,7 @@ final class Round {
     if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
       earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
       if (earlyDecision instanceof Decision.Response refused && pending.request.hasHold()) {
-        return answerHoldRequest(pending.request, commit, refused.response().getRefusal());
+        return answerHoldRequest(pending, commit, refused.response().getRefusal());
       }
     }
     if (earlyDecision == null) {
@@ -278,8 +278,10 @@ final class Round {
         : new Decision.Delayed(delay);
   }
 
-  private Decision answerHoldRequest(CommitRequest request, LoadedCommit commit, Refusal refusal) {
-    HoldResponse.Outcome outcome = tryHold(request, commit);
+  private Decision answerHoldRequest(PendingCommit pending, LoadedCommit commit, Refusal refusal) {
+    // A request gets one hold, even if that has expired before its writer has read the receipt.
+    HoldResponse.Outcome outcome =
+        pending.hasLoggedHold ? HoldResponse.Outcome.GRANTED : tryHold(pending.request, commit);
     Duration remaining = reservations.findRemainingTime(commit.getTransactionLeaseId());
     return Decision.refuseCommit(
         refusal.toBuilder()
