@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
@@ -32,6 +33,7 @@ final class ReadSet {
   private final boolean restores;
   private final boolean addsVectors;
   private final List<BoundPredicate> predicates;
+  private final BoundPredicate indexedPredicates;
   private final StatisticsSelection statistics;
   private final SortedSet<DataFile> removedFiles;
   private final @Nullable Range<DataFile> removedRange;
@@ -48,6 +50,7 @@ final class ReadSet {
         restores
             ? List.of(BoundPredicate.ALWAYS_TRUE)
             : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
+    indexedPredicates = DisjunctionIndex.indexPredicate(BoundPredicate.or(predicates));
     statistics = StatisticsSelection.of(new BoundPredicate.Or(predicates).getFieldIds());
     // A staged list is already sorted, so this takes one comparison per file.
     removedFiles = ImmutableSortedSet.copyOf(files.getRemoved());
@@ -66,6 +69,7 @@ final class ReadSet {
     restores = false;
     addsVectors = false;
     predicates = List.of();
+    indexedPredicates = BoundPredicate.ALWAYS_FALSE;
     statistics = StatisticsSelection.NONE;
     removedFiles = removals.removedFiles;
     removedRange = removals.removedRange;
@@ -176,12 +180,7 @@ final class ReadSet {
   }
 
   boolean mayHaveRead(DataFile file) {
-    for (BoundPredicate predicate : predicates) {
-      if (predicate.mayMatch(file)) {
-        return true;
-      }
-    }
-    return false;
+    return indexedPredicates.mayMatch(file);
   }
 
   private @Nullable Refusal findFiles(

@@ -2,6 +2,7 @@ package io.tablelog.core.commit;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.message.HoldRequest;
@@ -32,6 +33,10 @@ final class Reservations {
   private record Key(long sequence, long leaseId, Kind kind) {}
 
   private record Timer(Key key, BoundPredicate predicate, long endNanos) {
+    Timer {
+      predicate = DisjunctionIndex.indexPredicate(predicate);
+    }
+
     boolean coversCommit(LoadedCommit commit) {
       return (key.kind() != Kind.REWRITES || !commit.getFiles().removedLists().isEmpty())
           && (coversAddition(commit) || commit.removalMatches().mayMatch(predicate));

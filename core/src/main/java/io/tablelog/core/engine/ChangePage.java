@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.DataChange;
@@ -41,7 +42,9 @@ final class ChangePage {
     this.baselineVersion = baselineVersion;
     this.request = request;
     this.predicate =
-        request.hasPredicate() ? BoundPredicate.fromProto(request.getPredicate()) : null;
+        request.hasPredicate()
+            ? DisjunctionIndex.indexPredicate(BoundPredicate.fromProto(request.getPredicate()))
+            : null;
     response.setThroughVersion(request.getAfterVersion());
   }
 

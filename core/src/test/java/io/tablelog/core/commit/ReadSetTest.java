@@ -13,11 +13,13 @@ import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ReadSetTest {
   /**
@@ -58,5 +60,30 @@ class ReadSetTest {
                     .setRemoved(staged)
                     .build()))
         .isFalse();
+  }
+
+  /** A test of each predicate on each file would take 10 billion steps, which is minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void testsAFileAgainstFewOfManyPredicates() {
+    int predicateCount = 50_000;
+    CommitRequest.Builder request = CommitRequest.newBuilder();
+    for (long index = 0; index < predicateCount; index++) {
+      request.addReadPredicates(
+          new BoundPredicate.In(1, List.of(Value.ofLong(4 * index)), false, false).toProto());
+    }
+    ReadSet readSet = new ReadSet(request.build(), ChangedFiles.NONE);
+    String path = new Upload(1, 1).createDataKey("file");
+
+    assertThat(IntStream.range(0, 4 * predicateCount))
+        .allMatch(
+            tag ->
+                readSet.mayHaveRead(
+                        DataFile.builder()
+                            .setPath(path)
+                            .setRowCount(1)
+                            .addPartitionValue(1, Value.ofLong(tag))
+                            .build())
+                    == (tag % 4 == 0));
   }
 }
