@@ -7,6 +7,7 @@ import io.tablelog.storage.ListPage;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.StorageException;
+import io.tablelog.storage.ThrottledException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** An object store with latency, a clock of its own and injected faults. */
@@ -50,6 +52,9 @@ final class SimulatedStorage {
   /** Added to each direction of a request. */
   Function<Request, Duration> extraLatency = request -> Duration.ZERO;
 
+  /** Selects the requests that the store refuses because of the request rate. */
+  Predicate<Request> throttlingPolicy = request -> false;
+
   /** Receives the effect of each held request, and runs it when it chooses. */
   Consumer<Runnable> heldRequestListener = effect -> {};
 
@@ -85,6 +90,13 @@ final class SimulatedStorage {
   <T> CompletableFuture<T> sendRequest(Request request, Supplier<CompletableFuture<T>> effect) {
     requestCounts.add(request.method());
     Node node = request.node();
+    if (throttlingPolicy.test(request)) {
+      return node.completeAfter(drawLatency(request))
+          .thenCompose(
+              unused ->
+                  CompletableFuture.failedFuture(
+                      new ThrottledException("Injected SlowDown", "SlowDown", null)));
+    }
     Delivery delivery =
         unavailable || node.cutOffFromStorage
             ? Delivery.LOST_REQUEST

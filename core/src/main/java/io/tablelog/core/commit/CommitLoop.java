@@ -40,8 +40,6 @@ import java.util.function.Predicate;
 public final class CommitLoop {
   private record Decided(PendingCommit pending, Answer answer) {}
 
-  private static final int PROBES_PER_INBOX_TIMEOUT = 6;
-
   /** How long a round waits for a request's conflict check, for each postponement of it. */
   private static final Duration CHECK_WAIT_PER_POSTPONEMENT = Duration.ofMillis(100);
 
@@ -91,7 +89,8 @@ public final class CommitLoop {
     this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
     this.delayed = new DelayedCommits(scheduler, loop, reservations, this::enqueueCommit);
     this.pacing = new Pacing(serverAddress, scheduler);
-    this.inboxReader = new InboxReader(store, follower, pacing, scheduler, loop, this::startCommit);
+    this.inboxReader =
+        new InboxReader(store, follower, log, pacing, scheduler, loop, this::startCommit);
     this.inboxWriter = new InboxWriter(store, scheduler);
     this.admission =
         new CommitAdmission(
@@ -165,9 +164,10 @@ public final class CommitLoop {
           backoff.isZero() ? completedFuture(null) : scheduler.completeAfter(backoff);
       List<PendingCommit> arrived = List.copyOf(queue);
       continueRound(
-          waited.thenCompose(unused -> probe.confirmHead()),
+          waited.thenCompose(unused -> measureProbe()),
           List.of(),
-          state -> {
+          probeTime -> {
+            pacing.recordProbe(probeTime);
             arrived.forEach(pending -> pending.headConfirmed = true);
             awaitPriorityChecks();
           });
@@ -200,6 +200,14 @@ public final class CommitLoop {
     continueRound(checked.runAfterEither(timeout, () -> {}), List.of(), unused -> runRound());
   }
 
+  /** Confirms the head, and yields the time that this took. */
+  private CompletableFuture<Duration> measureProbe() {
+    long startNanos = scheduler.getNanoTime();
+    return probe
+        .confirmHead()
+        .thenApply(state -> Duration.ofNanos(scheduler.getNanoTime() - startNanos));
+  }
+
   private void runRound() {
     TableState state = follower.getState();
     List<Decided> decided = new ArrayList<>();
@@ -223,7 +231,7 @@ public final class CommitLoop {
         return;
       }
       LogObject object =
-          round.buildObject(attemptId, pacing.getServerAddress(), inboxReader.createOffer());
+          round.buildObject(attemptId, pacing.getServerAddress(), inboxReader.createOffer(head));
       LogWriter.Attempt attempt = writer.createLogFile(object);
       follower.prepareLogFile(attempt.proposed(), round.finishTransition());
       entriesInFlight = round.getEntries();
@@ -260,7 +268,7 @@ public final class CommitLoop {
   /** Refusals are not logged, so the next round decides the requests again at the new head. */
   private void waitForReceipts(LogObject head, List<Decided> decided) {
     discardRound(head.getSequence() + 1, decided);
-    Duration delay = pacing.getInboxTimeout(head).dividedBy(PROBES_PER_INBOX_TIMEOUT);
+    Duration delay = pacing.getProbeDelay(head);
     continueRound(scheduler.completeAfter(delay), List.of(), unused -> startRound());
   }
 

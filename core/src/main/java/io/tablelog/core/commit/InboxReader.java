@@ -1,12 +1,15 @@
 package io.tablelog.core.commit;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
 import io.tablelog.core.format.InboxOffer;
+import io.tablelog.core.format.LogObject;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.log.InboxSlots;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.InboxSlot;
-import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -18,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Polls the inbox while this process commits for other writers. The number of slots follows the
@@ -34,13 +36,15 @@ final class InboxReader {
   /** The same for a poll. It is larger, because a writer may act on an earlier offer. */
   private static final int HISTORY_POLL_COUNT = 10;
 
-  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(60);
+  private static final int MAX_INHERITANCE_OBJECT_COUNT = 4;
+  private static final Duration MIN_INHERITANCE_PERIOD = Duration.ofSeconds(4);
 
   /** A busy server that is not polling reads slot 0 once for this many objects. */
   private static final int OBJECTS_PER_CHECK = 8;
 
-  private final ObjectStore store;
+  private final InboxPoller poller;
   private final LogFollower follower;
+  private final LogReader log;
   private final Pacing pacing;
   private final Scheduler scheduler;
   private final Executor loop;
@@ -53,18 +57,24 @@ final class InboxReader {
   private final Set<Long> runningRequestIds = ConcurrentHashMap.newKeySet();
   private volatile boolean polling;
   private volatile boolean closed;
+
+  /** Whether another process has become the committer since the last poll started. */
+  private boolean isPollObsolete;
+
   private long winCount;
   private long checkNanos;
 
   InboxReader(
       ObjectStore store,
       LogFollower follower,
+      LogReader log,
       Pacing pacing,
       Scheduler scheduler,
       Executor loop,
       Consumer<PendingCommit> startCommit) {
-    this.store = store;
+    this.poller = new InboxPoller(store, scheduler);
     this.follower = follower;
+    this.log = log;
     this.pacing = pacing;
     this.scheduler = scheduler;
     this.loop = loop;
@@ -85,12 +95,16 @@ final class InboxReader {
   /** Ends polling, because another process commits for the waiting writers. */
   void stopPolling() {
     slotCounts.clear();
+    isPollObsolete = true;
   }
 
-  /** Returns the offer for the next log object, if other writers seem to be waiting. */
-  Optional<InboxOffer> createOffer() {
+  /** Returns the offer for the object after {@code head}, if other writers seem to be waiting. */
+  Optional<InboxOffer> createOffer(LogObject head) {
     int slotCount = getSlotCount(OFFER_POLL_COUNT);
-    if (slotCount == 0 && pacing.hasDirectCompetitors()) {
+    if (slotCount == 0 && !pacing.isServer() && !pacing.hasWon(head)) {
+      slotCount = findInheritedSlotCount(head);
+    }
+    if (slotCount == 0 && (pacing.hasDirectCompetitors() || pacing.competesOnSlowStore(head))) {
       slotCount = 2 * SLOTS_PER_WRITER;
     }
     return slotCount == 0 || closed
@@ -98,8 +112,27 @@ final class InboxReader {
         : Optional.of(
             InboxOffer.newBuilder()
                 .setSlotCount(slotCount)
-                .setAttemptTimeMs(pacing.getAttemptTime().toMillis())
+                .setAttemptTimeMs(pacing.getOfferedAttemptTimeMs())
                 .build());
+  }
+
+  /**
+   * Returns the slot count of a committer that has recently served several writers, or 0. If its
+   * successor made no offer, all of them would compete for the log again.
+   */
+  private int findInheritedSlotCount(LogObject head) {
+    Duration period = Comparators.max(MIN_INHERITANCE_PERIOD, pacing.getInboxTimeout(head));
+    for (int age = 0; age < MAX_INHERITANCE_OBJECT_COUNT; age++) {
+      LogFile file = log.findCached(head.getSequence() - age);
+      if (file == null || !pacing.isYoungerThan(file.body(), period)) {
+        break;
+      }
+      if (file.body().getInboxReceiptsCount() > 1) {
+        return Ints.constrainToRange(
+            file.body().getInboxOffer().getSlotCount(), 0, InboxSlots.MAX_SLOT_COUNT);
+      }
+    }
+    return 0;
   }
 
   /** Records that this process has created an object with {@code offer}, which may be empty. */
@@ -126,18 +159,22 @@ final class InboxReader {
   private void pollSlots(int minSlotCount) {
     int slotCount = Math.max(minSlotCount, getSlotCount(HISTORY_POLL_COUNT));
     polling = slotCount > 0 && !closed;
+    isPollObsolete = false;
     if (polling) {
+      long startNanos = scheduler.getNanoTime();
       var unused =
-          Futures.collectResults(
-                  IntStream.range(0, slotCount)
-                      .mapToObj(index -> InboxSlots.readSlot(store, index))
-                      .map(read -> read.exceptionally(failure -> Optional.empty()))
-                      .toList())
-              .thenAcceptAsync(this::finishPoll, loop);
+          poller.readSlots(slotCount).thenAcceptAsync(slots -> finishPoll(slots, startNanos), loop);
+    } else {
+      pacing.recordPoll(Duration.ZERO);
     }
   }
 
-  private void finishPoll(List<Optional<InboxSlot>> slots) {
+  private void finishPoll(List<Optional<InboxSlot>> slots, long startNanos) {
+    if (isPollObsolete) {
+      // Its changed slots must not prolong the polling, which goes on only after a new win.
+      pollSlots(0);
+      return;
+    }
     int writerCount = 0;
     for (int index = 0; index < slots.size() && !closed; index++) {
       InboxSlot slot = slots.get(index).filter(this::isCurrent).orElse(null);
@@ -148,9 +185,8 @@ final class InboxReader {
       }
     }
     addSlotCount(Math.min(InboxSlots.MAX_SLOT_COUNT, writerCount * SLOTS_PER_WRITER));
-    scheduler.scheduleTask(
-        Comparators.min(pacing.getAttemptTime(), MAX_POLL_DELAY),
-        () -> loop.execute(() -> pollSlots(0)));
+    pacing.recordPoll(Duration.ofNanos(scheduler.getNanoTime() - startNanos));
+    scheduler.scheduleTask(pacing.getPollDelay(), () -> loop.execute(() -> pollSlots(0)));
   }
 
   private boolean isCurrent(InboxSlot slot) {

@@ -14,10 +14,14 @@ import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Stores this process's requests in the inbox. Confined to the loop's executor. */
 final class InboxWriter {
-  /** A committer that has ignored this many copies of a request may be unable to commit it. */
+  /**
+   * A committer that has ignored this many copies of a request may be unable to commit it. They may
+   * also have been overwritten, so the count restarts after each attempt to write the log.
+   */
   private static final int MAX_IGNORED_COPY_COUNT = 4;
 
   private static final int MAX_SUSPENDED_COPY_COUNT = 4096;
@@ -26,6 +30,7 @@ final class InboxWriter {
   private final Scheduler scheduler;
   private final Cache<HashCode, InboxCopy> suspendedCopies =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_SUSPENDED_COPY_COUNT).build();
+  private CompletableFuture<Void> slotWrite = CompletableFuture.completedFuture(null);
 
   InboxWriter(ObjectStore store, Scheduler scheduler) {
     this.store = store;
@@ -34,7 +39,8 @@ final class InboxWriter {
 
   /**
    * Writes {@code commits} to a random slot of {@code offer}, unless all were stored within {@code
-   * timeout}. Returns false if the caller should also try to write the log itself.
+   * timeout} or are being stored. Returns false if the caller should also try to write the log
+   * itself.
    *
    * @param commits requests that add records to {@code state}. Any later refusal of such a request
    *     is irreversible under the conditions of its {@link InboxRequest}.
@@ -43,7 +49,10 @@ final class InboxWriter {
       List<PendingCommit> commits, TableState state, InboxOffer offer, Duration timeout) {
     long nowNanos = scheduler.getNanoTime();
     if (commits.stream()
-        .allMatch(one -> one.storeCount > 0 && nowNanos - one.storedNanos < timeout.toNanos())) {
+        .allMatch(
+            one ->
+                one.storeCount > 0
+                    && (nowNanos - one.storedNanos < timeout.toNanos() || !slotWrite.isDone()))) {
       return true;
     }
     InboxSlot.Builder slot =
@@ -61,8 +70,9 @@ final class InboxWriter {
     }
     int index = Math.floorMod(scheduler.nextRandomLong(), Math.max(1, offer.getSlotCount()));
     // A failed write is repeated after the timeout, like an overwritten one.
-    var unused = InboxSlots.writeSlot(store, index, slot.build());
-    return commits.stream().allMatch(pending -> pending.storeCount <= MAX_IGNORED_COPY_COUNT);
+    slotWrite = InboxSlots.writeSlot(store, index, slot.build());
+    return commits.stream()
+        .allMatch(pending -> pending.storeCount % (MAX_IGNORED_COPY_COUNT + 1) != 0);
   }
 
   /**

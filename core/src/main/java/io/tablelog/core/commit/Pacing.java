@@ -19,8 +19,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Decides when a server or a direct writer attempts its next log object, and how large that is. All
- * rules follow from the time of an attempt and the outcomes of the last ones, and none affects
- * correctness. Confined to the loop's executor.
+ * rules follow from the times of attempts and probes and the outcomes of the last attempts, and
+ * none affects correctness. Confined to the loop's executor.
  */
 final class Pacing {
   private static final Duration BACKOFF_PER_LOSS = Duration.ofMillis(25);
@@ -41,6 +41,25 @@ final class Pacing {
 
   private static final long MIN_INBOX_ATTEMPT_TIME_MS = 5;
   private static final long MAX_INBOX_ATTEMPT_TIME_MS = 300;
+
+  private static final int PROBES_PER_INBOX_TIMEOUT = 6;
+
+  /** On a slow store, the timeout is this multiple of the time of a probe or a lost attempt. */
+  private static final int STORAGE_TIMES_PER_INBOX_TIMEOUT = 4;
+
+  /** Leaves a request the time to replace a committer that has died during an outage. */
+  private static final Duration MAX_COUNTED_ATTEMPT_TIME = Duration.ofSeconds(3);
+
+  /** Bounds the delay after a probe that has waited for the end of an outage. */
+  private static final Duration MAX_PROBE_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(60);
+  private static final Duration MAX_SLOW_POLL_DELAY = Duration.ofSeconds(1);
+
+  /** The usual time of the slowest read of a poll. Any more indicates an overloaded store. */
+  private static final Duration NORMAL_POLL_TIME = Duration.ofMillis(150);
+
+  private static final Duration SLOW_PROBE_TIME = Duration.ofMillis(500);
 
   /** A burst brings this many requests to an idle loop before its first object exists. */
   private static final int BURST_REQUEST_COUNT = 16;
@@ -65,6 +84,13 @@ final class Pacing {
   private boolean hasMoreLoadThanWinner;
   private long contendedUntilNanos;
   private long attemptNanos;
+  private Duration lastAttemptTime = Duration.ZERO;
+  private Duration lastProbeTime = Duration.ZERO;
+
+  /** The time of the slowest recent probe, which each faster one halves. */
+  private Duration peakProbeTime = Duration.ZERO;
+
+  private Duration lastPollTime = Duration.ZERO;
   private long lossNanos;
   private long expectsBurstUntilNanos;
   private boolean isFirstAttempt;
@@ -95,12 +121,39 @@ final class Pacing {
       expectsBurstUntilNanos = scheduler.getNanoTime() + BURST_DETECTION_WINDOW.toNanos();
     }
     isFirstAttempt = false;
+    lastAttemptTime = Comparators.min(Duration.ofNanos(nanos), MAX_COUNTED_ATTEMPT_TIME);
     // The cap keeps one stall or outage from distorting the average.
     attemptNanos =
         attemptNanos == 0
             ? nanos
             : attemptNanos
                 + (Math.min(nanos, 2 * attemptNanos) - attemptNanos) / ATTEMPT_TIME_SMOOTHING;
+  }
+
+  void recordProbe(Duration probeTime) {
+    lastProbeTime = probeTime;
+    peakProbeTime = Comparators.max(probeTime, peakProbeTime.dividedBy(2));
+  }
+
+  /** Records the time of a poll of the inbox, or zero when polling ends. */
+  void recordPoll(Duration pollTime) {
+    lastPollTime = pollTime;
+  }
+
+  /**
+   * Returns the delay before the next poll. A poll leads to a log object, which every waiting
+   * writer reads, so a slow store gets fewer and larger ones.
+   */
+  Duration getPollDelay() {
+    return Comparators.max(
+        Comparators.min(getAttemptTime(), MAX_POLL_DELAY),
+        Comparators.min(lastPollTime.minus(NORMAL_POLL_TIME).multipliedBy(2), MAX_SLOW_POLL_DELAY));
+  }
+
+  /** Returns the attempt time for an offer. It sets the timeout, so it grows with read times. */
+  long getOfferedAttemptTimeMs() {
+    Duration readTime = Comparators.max(lastPollTime, lastProbeTime);
+    return Comparators.max(getAttemptTime(), readTime.dividedBy(2)).toMillis();
   }
 
   void recordWin(long sequence) {
@@ -188,11 +241,14 @@ final class Pacing {
 
   /**
    * Returns whether to confirm the head before an attempt. A direct writer with competitors does so
-   * even after a win, because skipping the probe would let it win every race.
+   * even after a win, because skipping the probe would let it win every race. While its polls are
+   * slow, the competitors wait for it, and would time out during its probe.
    */
   boolean needsProbe(LogPosition position) {
     return position.sequence() != wonSequence
-        || (serverAddress.isEmpty() && contendedUntilNanos - scheduler.getNanoTime() > 0);
+        || (serverAddress.isEmpty()
+            && lastPollTime.compareTo(InboxPoller.POLL_TIMEOUT) < 0
+            && contendedUntilNanos - scheduler.getNanoTime() > 0);
   }
 
   /**
@@ -213,6 +269,27 @@ final class Pacing {
     return !isServer() && !lostToServer && consecutiveLossCount >= LOSSES_BEFORE_INBOX;
   }
 
+  /**
+   * Returns whether another direct writer has just written {@code head} on a slow store. Its
+   * competitors would need many seconds to lose twice, and would overload the store meanwhile.
+   */
+  boolean competesOnSlowStore(LogObject head) {
+    return !isServer()
+        && lastProbeTime.compareTo(SLOW_PROBE_TIME) >= 0
+        && !hasWon(head)
+        && head.getWriterAddress().isEmpty()
+        && isYoungerThan(head, getInboxTimeout(head));
+  }
+
+  boolean hasWon(LogObject head) {
+    return head.getSequence() == wonSequence;
+  }
+
+  boolean isYoungerThan(LogObject object, Duration age) {
+    return Math.abs(scheduler.getWallTime().toEpochMilli() - object.getTimestampMs())
+        < age.toMillis();
+  }
+
   /** Returns whether a server starts its objects before this writer has read the previous ones. */
   boolean isStarvedByServer() {
     return lostToServer && consecutiveLossCount >= LOSSES_BEFORE_INBOX;
@@ -224,7 +301,7 @@ final class Pacing {
    */
   boolean defersToWriter(LogObject head) {
     boolean isFromServer = !head.getWriterAddress().isEmpty();
-    return head.getSequence() != wonSequence
+    return !hasWon(head)
         && (isServer()
             ? isFromServer && head.hasInboxOffer()
             : isFromServer || head.hasInboxOffer());
@@ -236,13 +313,30 @@ final class Pacing {
       return false;
     }
     Duration timeout = getInboxTimeout(head);
-    return Math.abs(scheduler.getWallTime().toEpochMilli() - head.getTimestampMs())
-            < timeout.toMillis()
+    return isYoungerThan(head, timeout)
         || (consecutiveLossCount > 0 && scheduler.getNanoTime() - lossNanos < timeout.toNanos());
   }
 
-  /** Returns the time within which the writer of {@code head} should log a stored request. */
+  /**
+   * Returns the time within which the writer of {@code head} should log a stored request. Its
+   * storage requests are as slow as this process's. Were it taken for dead then, all writers would
+   * compete again.
+   */
   Duration getInboxTimeout(LogObject head) {
+    Duration storageTime =
+        hasLostLastAttempt() ? Comparators.max(peakProbeTime, lastAttemptTime) : peakProbeTime;
+    return Comparators.max(
+        getMinInboxTimeout(head), storageTime.multipliedBy(STORAGE_TIMES_PER_INBOX_TIMEOUT));
+  }
+
+  /** Returns the delay before the next search for a receipt. A slow store gets fewer probes. */
+  Duration getProbeDelay(LogObject head) {
+    return Comparators.max(
+        getMinInboxTimeout(head).dividedBy(PROBES_PER_INBOX_TIMEOUT),
+        Comparators.min(lastProbeTime, MAX_PROBE_DELAY));
+  }
+
+  private Duration getMinInboxTimeout(LogObject head) {
     long attemptTimeMs =
         head.hasInboxOffer()
             ? head.getInboxOffer().getAttemptTimeMs()

@@ -64,6 +64,9 @@ public final class HeadProbe {
   /** The objects that have followed each other closely, up to {@link #lastChangeNanos}. */
   private long recentObjectCount;
 
+  /** A low estimate of the time between those objects, which is longer on an overloaded store. */
+  private long objectIntervalNanos = TYPICAL_OBJECT_INTERVAL.toNanos();
+
   public HeadProbe(LogFollower follower, Scheduler scheduler) {
     this(follower, scheduler, Supplier::get);
   }
@@ -195,8 +198,7 @@ public final class HeadProbe {
       return 1;
     }
     long expectedObjectCount =
-        Math.min(
-            recentObjectCount, (nowNanos - confirmedNanos) / TYPICAL_OBJECT_INTERVAL.toNanos());
+        Math.min(recentObjectCount, (nowNanos - confirmedNanos) / objectIntervalNanos);
     return (int) Longs.constrainToRange(expectedObjectCount + 1, 2, MAXIMUM_WINDOW_SIZE);
   }
 
@@ -260,6 +262,9 @@ public final class HeadProbe {
         && (startNanos - lastFoundNanos) / objectCount <= CHANGING_PERIOD.toNanos()) {
       recentObjectCount = objectCount + (isChanging() ? recentObjectCount : 0);
       lastChangeNanos = startNanos;
+      objectIntervalNanos =
+          Math.max(
+              TYPICAL_OBJECT_INTERVAL.toNanos(), (startNanos - lastFoundNanos) / (objectCount + 1));
     }
     lastFoundSequence = sequence;
     lastFoundNanos = startNanos;

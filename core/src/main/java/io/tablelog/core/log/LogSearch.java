@@ -16,8 +16,11 @@ public final class LogSearch {
   private static final int FAN_OUT = 16;
   private static final int WINDOW_GROWTH_FACTOR = 6;
 
-  /** Smaller windows grow half as fast, because a quiet table is only a few objects ahead. */
-  private static final int MIN_FAST_GROWING_WINDOW_SIZE = 8;
+  /** A follower's window grows half as fast, because a quiet table is only a few objects ahead. */
+  private static final int FOLLOWING_WINDOW_GROWTH_FACTOR = 3;
+
+  /** A slow store leaves all followers behind, and their reads past the head would slow it more. */
+  private static final int MAX_FOLLOWING_WINDOW_SIZE = 24;
 
   /** A longer backlog is skipped by search, because a checkpoint covers most of it. */
   private static final int MAXIMUM_WINDOW_SIZE = 256;
@@ -59,7 +62,12 @@ public final class LogSearch {
    */
   public static CompletableFuture<Long> findHead(
       LogReader log, long knownSequence, int windowSize) {
-    if (windowSize > MAXIMUM_WINDOW_SIZE) {
+    return followLog(log, knownSequence, windowSize, knownSequence + MAXIMUM_WINDOW_SIZE);
+  }
+
+  private static CompletableFuture<Long> followLog(
+      LogReader log, long knownSequence, int windowSize, long distantSequence) {
+    if (knownSequence + windowSize > distantSequence) {
       return findDistantHead(log, knownSequence);
     }
     List<Long> window =
@@ -69,7 +77,8 @@ public final class LogSearch {
             index ->
                 index < windowSize
                     ? completedFuture(knownSequence + index)
-                    : findHead(log, knownSequence + windowSize, growWindow(windowSize)));
+                    : followLog(
+                        log, knownSequence + windowSize, growWindow(windowSize), distantSequence));
   }
 
   /**
@@ -108,7 +117,7 @@ public final class LogSearch {
   }
 
   private static int growWindow(int windowSize) {
-    return windowSize * WINDOW_GROWTH_FACTOR / (windowSize < MIN_FAST_GROWING_WINDOW_SIZE ? 2 : 1);
+    return Math.min(windowSize * FOLLOWING_WINDOW_GROWTH_FACTOR, MAX_FOLLOWING_WINDOW_SIZE);
   }
 
   private static CompletableFuture<Long> findDistantHead(LogReader log, long knownSequence) {

@@ -9,11 +9,17 @@ public final class HedgeDelay {
   private static final double MAXIMUM_NANOS = 2e9;
 
   private final double quantile;
+  private final HedgeBudget budget = new HedgeBudget();
   private double estimateNanos;
 
   public HedgeDelay(double quantile, Duration initialEstimate) {
     this.quantile = quantile;
     estimateNanos = (double) initialEstimate.toNanos();
+  }
+
+  /** Returns the budget for the copies of this kind of request. */
+  HedgeBudget getBudget() {
+    return budget;
   }
 
   public synchronized Duration getDelay() {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One idempotent storage request, sent again when it is slow or fails, until a copy succeeds. While
- * the store throttles or is saturated, a slow request gets no second copy.
+ * the store throttles or is saturated, or the {@link HedgeBudget} is spent, a slow request gets no
+ * second copy.
  */
 final class HedgedCall<T> {
   /** No copy is sent after this time. Copies in flight run to the store's own timeout. */
@@ -29,15 +30,19 @@ final class HedgedCall<T> {
   private final Scheduler scheduler;
   private final ThrottlingState throttling;
   private final HedgeDelay hedgeDelay;
+  private final HedgeBudget budget;
   private final Duration transferTime;
+  private final double copyCost;
   private final Supplier<CompletableFuture<T>> request;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final long startNanos;
 
   private int inFlightCount;
+  private int chargedCopyCount;
   private Duration backoff = INITIAL_BACKOFF;
   private Duration throttledBackoff = INITIAL_THROTTLED_BACKOFF;
   private boolean wasThrottled;
+  private boolean hasSucceeded;
   private Scheduler.@Nullable Cancellable timer;
 
   HedgedCall(
@@ -49,30 +54,36 @@ final class HedgedCall<T> {
     this.scheduler = scheduler;
     this.throttling = throttling;
     this.hedgeDelay = hedgeDelay;
+    this.budget = hedgeDelay.getBudget();
     this.transferTime = transferTime;
+    this.copyCost = HedgeBudget.computeCost(transferTime);
     this.request = request;
     this.startNanos = scheduler.getNanoTime();
   }
 
   CompletableFuture<T> startCall(int initialCopyCount) {
     for (int count = 0; count < initialCopyCount; count++) {
-      sendCopy();
+      sendCopy(/* isInitial= */ true);
     }
     return result;
   }
 
-  private void sendCopy() {
+  private void sendCopy(boolean isInitial) {
+    boolean isCharged;
     synchronized (this) {
       if (result.isDone() || inFlightCount == MAXIMUM_IN_FLIGHT_COUNT) {
         return;
       }
-      if (inFlightCount > 0 && (throttling.isThrottling() || hedgeDelay.isSaturated())) {
+      isCharged = inFlightCount > 0 && !isInitial;
+      if ((inFlightCount > 0 && (throttling.isThrottling() || hedgeDelay.isSaturated()))
+          || (isCharged && !budget.trySpendTokens(copyCost))) {
         if (canRetry()) {
           scheduleCopy(MAXIMUM_BACKOFF);
         }
         return;
       }
       inFlightCount++;
+      chargedCopyCount += isCharged ? 1 : 0;
       if (canRetry()) {
         scheduleCopy(
             hedgeDelay.getDelay().plus(transferTime).multipliedBy(1L << (inFlightCount - 1)));
@@ -81,14 +92,23 @@ final class HedgedCall<T> {
     long sentNanos = scheduler.getNanoTime();
     Futures.observeOutcome(
         Futures.callOperation(request),
-        value -> completeCall(value, sentNanos),
+        value -> completeCall(value, sentNanos, isCharged),
         this::handleFailure);
   }
 
-  private void completeCall(T value, long sentNanos) {
+  private void completeCall(T value, long sentNanos, boolean isCharged) {
     hedgeDelay.recordLatency(scheduler.getNanoTime() - sentNanos - transferTime.toNanos());
-    cancelTimer();
+    recordSuccess(isCharged);
     result.complete(value);
+  }
+
+  /** The copies were useful if one of them has answered before the original. */
+  private synchronized void recordSuccess(boolean isCharged) {
+    cancelTimer();
+    if (!hasSucceeded) {
+      hasSucceeded = true;
+      budget.recordSuccess(copyCost, isCharged ? chargedCopyCount : 0);
+    }
   }
 
   private void handleFailure(Throwable failure) {
@@ -132,7 +152,7 @@ final class HedgedCall<T> {
 
   private synchronized void scheduleCopy(Duration delay) {
     cancelTimer();
-    timer = scheduler.scheduleTask(delay, this::sendCopy);
+    timer = scheduler.scheduleTask(delay, () -> sendCopy(/* isInitial= */ false));
   }
 
   private synchronized void cancelTimer() {

@@ -99,6 +99,36 @@ class HedgingObjectStoreTest {
   }
 
   @Test
+  void sendsFewCopiesOfASuddenBurstOfSlowRequests() {
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore store =
+        createStore(
+            operation -> {
+              requestCount.incrementAndGet();
+              return scheduler.completeAfter(Duration.ofSeconds(4));
+            });
+
+    var reads = Stream.generate(() -> store.getObject("key")).limit(100).toList();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(reads).allMatch(CompletableFuture::isDone);
+    assertThat(requestCount).hasValueLessThanOrEqualTo(130);
+  }
+
+  @Test
+  void hedgesEveryRequestWhileTheCopiesAnswerFirst() {
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore store =
+        createStore(
+            operation -> requestCount.incrementAndGet() <= 100 ? new CompletableFuture<>() : null);
+
+    var reads = Stream.generate(() -> store.getObject("key")).limit(100).toList();
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(reads).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
   void sendsTwoCopiesAtOnceWithImmediateHedging() {
     AtomicInteger requestCount = new AtomicInteger();
     ObjectStore store =
