@@ -28,6 +28,8 @@ final class SessionRules {
     extensions.injectResolutionRule(session -> new AlignAssignments());
     extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());
     extensions.injectPlannerStrategy(session -> new PlanRowChanges());
+    extensions.injectPlannerStrategy(session -> new SerializeCacheRefreshes());
+    extensions.injectPlannerStrategy(session -> new KeepCachedNaNs());
     extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());
   }
 }

@@ -10,6 +10,7 @@ import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -171,6 +172,20 @@ class StoreCheckpointFileManagerTest {
       assertThat(input.readAllBytes()).containsExactly(2);
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void replacesALargeFileWithoutARename() throws Exception {
+    Path file = new Path(directory.toString(), "state/0/0/1.zip");
+    for (int byteCount : new int[] {1, BufferedFileStream.MAX_BUFFERED_BYTE_COUNT + 1}) {
+      try (OutputStream output = createManager(file.getParent()).createAtomic(file, true)) {
+        output.write(new byte[byteCount]);
+      }
+    }
+
+    KnownBugs.expectFailure(
+        "checkpoints-resumed-driver-deletes-state-file",
+        () -> assertThat(directory).isEmptyDirectory());
   }
 
   @Test
