@@ -16,6 +16,7 @@ import io.tablelog.spark.session.Warehouse;
 import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.CreationWrite.ExistingTableAction;
+import io.tablelog.spark.write.SchemaEvolution;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -270,7 +271,10 @@ public final class TablelogCatalog
 
   @Override
   public boolean namespaceExists(String[] namespace) {
-    return namespace.length == 1 && namespace[0].equalsIgnoreCase(NAMESPACE);
+    // Without the connector's rules, a query could read one version for each spelling.
+    return namespace.length == 1
+        && (namespace[0].equals(NAMESPACE)
+            || (namespace[0].equalsIgnoreCase(NAMESPACE) && SchemaEvolution.hasAnalyzerRule()));
   }
 
   private void checkNamespace(String[] namespace) throws NoSuchNamespaceException {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.execution.QueryExecution$;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest extends SparkFixture {
@@ -160,5 +161,21 @@ class CatalogTest extends SparkFixture {
             "SET")) {
       assertThat(queryRows(query)).isNotEmpty().noneMatch(row -> row.contains("hunter2"));
     }
+  }
+
+  /** Without Spark's refresh, the plan is that of a query with a commit between its two loads. */
+  @Test
+  void readsOneVersionUnderAllSpellingsOfTheNamespace() {
+    runSql("CREATE TABLE t AS SELECT 1 id");
+    var earlier = spark.table("lake.DEFAULT.t");
+    runSql("INSERT INTO t VALUES (2)");
+    var execution =
+        QueryExecution$.MODULE$.create(
+            (org.apache.spark.sql.classic.SparkSession) spark,
+            earlier.union(spark.table("t")).queryExecution().analyzed(),
+            /* refreshPhaseEnabled= */ false);
+    assertThat(execution.executedPlan().executeCollect())
+        .extracting(row -> row.getInt(0))
+        .containsExactlyInAnyOrder(1, 2, 1, 2);
   }
 }

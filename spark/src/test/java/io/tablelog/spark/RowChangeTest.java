@@ -449,6 +449,7 @@ class RowChangeTest extends SparkFixture {
   @ValueSource(
       strings = {
         "UPDATE u SET origin = _file, position = _pos WHERE run_hook(id) = 3",
+        "UPDATE u SET origin = _FILE, position = _Pos WHERE run_hook(id) = 3",
         "UPDATE u SET origin = input_file_name(), position = id WHERE run_hook(id) = 3",
         "MERGE INTO u USING (SELECT id FROM range(3, 4)) s ON u.id = run_hook(s.id) WHEN MATCHED THEN UPDATE SET origin = u._file, position = u._pos"
       })
@@ -480,5 +481,39 @@ class RowChangeTest extends SparkFixture {
     assertCounts(5, 0);
     runSql("DELETE FROM t WHERE " + condition);
     assertCounts(0, 0);
+  }
+
+  @Test
+  void comparesARepeatedKeyOnceForEachRow() {
+    spark
+        .udf()
+        .register(
+            "count_call",
+            (UDF1<Long, Long>)
+                id -> {
+                  NEXT_KEY.incrementAndGet();
+                  return id;
+                },
+            DataTypes.LongType);
+    runSql(
+        "REPLACE TABLE t AS SELECT id % 2 AS id, 'old' v FROM range(0, 400, 1, 1)",
+        "MERGE INTO t USING (SELECT id % 3 id, 'new' v FROM range(600)) s ON count_call(t.id) = s.id WHEN NOT MATCHED THEN INSERT *");
+    assertThat(queryRows("SELECT id, v, count(*) FROM t GROUP BY ALL"))
+        .containsExactlyInAnyOrder("0,old,200", "1,old,200", "2,new,200");
+    assertThat(NEXT_KEY).hasValueLessThan(4000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 31, 32, 35})
+  void runsConditionsThatAreTooDeepToPruneFiles(int pairCount) {
+    String condition = "id = 1";
+    for (int index = 0; index < pairCount; index++) {
+      condition = "(id = %d OR (id < %d AND %s))".formatted(100 + index, 200 + index, condition);
+    }
+    assertThat(queryRows("SELECT id FROM t WHERE " + condition)).containsExactly("1");
+    runSql(
+        "INSERT INTO t REPLACE WHERE " + condition + " SELECT * FROM t WHERE " + condition,
+        "UPDATE t SET v = 'new' WHERE " + condition);
+    assertCounts(7, 1);
   }
 }

@@ -100,8 +100,7 @@ class WriteCombinationsTest extends SparkFixture {
 
   private List<String> listTargets(Syntax syntax) {
     return switch (syntax) {
-      case SQL_OVERWRITE_PARTITION, SQL_REPLACE_WHERE ->
-          List.of("t", "v", "IDENTIFIER(lower('T'))");
+      case SQL_OVERWRITE_PARTITION, SQL_REPLACE_WHERE -> List.of("t", "v", "IDENTIFIER('t' || '')");
       case SAVE_APPEND, SAVE_OVERWRITE -> List.of("t", directory + "/warehouse/t");
       case INSERT_INTO_APPEND,
           INSERT_INTO_OVERWRITE,

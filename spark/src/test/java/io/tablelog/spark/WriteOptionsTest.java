@@ -2,6 +2,7 @@ package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.file.DataFile;
@@ -175,5 +176,23 @@ class WriteOptionsTest extends SparkFixture {
         "INSERT INTO t WITH ('mergeSchema' = 'true') BY NAME SELECT max(id) + 1 id, 0.123456789012D score FROM t");
     assertThat(queryRows("SELECT id, score FROM t WHERE id > 3"))
         .containsExactlyInAnyOrder("8,0.5", "9,0.123456789012");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INTO t BY NAME SELECT %s ratio, 'a' p, 9 id",
+        "INTO t SELECT 9 other, 'a', %s ratio",
+        "OVERWRITE t PARTITION (p = 'a') SELECT 9, %s ratio",
+        "INTO t REPLACE WHERE p = 'a' SELECT 9, 'a', %s ratio"
+      })
+  void evolvesTheSchemaInTheCommitOfAnInsert(String clauses) {
+    assumeFalse(spark.version().startsWith("4.1"), "The syntax requires Spark 4.2");
+    String statement = "INSERT WITH SCHEMA EVOLUTION " + clauses + " FROM range(1) r";
+    assertThatThrownBy(() -> runSql(statement.formatted("1 / r.id")))
+        .hasStackTraceContaining("DIVIDE_BY_ZERO");
+    assertThat(spark.table("t").columns()).containsExactly("id", "p");
+    runSql(statement.formatted("1 / 2"));
+    assertThat(queryRows("SELECT * FROM t WHERE ratio > 0")).containsExactly("9,a,0.5");
   }
 }

@@ -28,12 +28,28 @@ record MergeEngine(
     List<Field> fields,
     long hashMask,
     int maxFileRowCount,
-    boolean singleThreaded)
+    boolean singleThreaded,
+    int maxMatchCount)
     implements RowEngine {
   private static final FileStores FILE_STORES = new FileStores(Map.of());
 
   List<Field> getKeyFields() {
     return fields.subList(0, merge.keyCount());
+  }
+
+  MergeEngine withMaxMatchCount(int count) {
+    return new MergeEngine(
+        tableId, merge, fields, hashMask, maxFileRowCount, singleThreaded, count);
+  }
+
+  @Override
+  public int getMaxMatchCount() {
+    return maxMatchCount;
+  }
+
+  @Override
+  public boolean matchesByKeysAlone() {
+    return merge.residualModulus() == 1;
   }
 
   @Override

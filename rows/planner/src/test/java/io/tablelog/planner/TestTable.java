@@ -47,11 +47,12 @@ final class TestTable implements AutoCloseable {
   private final TableReader reader;
 
   TestTable(boolean partitioned, boolean allowsVectors) {
+    this(new MemoryObjectStore(Clock.systemUTC()), partitioned, allowsVectors);
+  }
+
+  TestTable(ObjectStore store, boolean partitioned, boolean allowsVectors) {
     catalog =
-        Catalog.builder()
-            .setObjectStore(new MemoryObjectStore(Clock.systemUTC()))
-            .setScheduler(createCountingScheduler())
-            .build();
+        Catalog.builder().setObjectStore(store).setScheduler(createCountingScheduler()).build();
     definition =
         (partitioned
                 ? TableDefinition.parseText(Row.SCHEMA, "part")
@@ -85,7 +86,13 @@ final class TestTable implements AutoCloseable {
   MergeEngine createEngine(
       Merge merge, long hashMask, int maxFileRowCount, boolean singleThreaded) {
     return new MergeEngine(
-        id, merge, definition.getSchema().getFields(), hashMask, maxFileRowCount, singleThreaded);
+        id,
+        merge,
+        definition.getSchema().getFields(),
+        hashMask,
+        maxFileRowCount,
+        singleThreaded,
+        Integer.MAX_VALUE);
   }
 
   void appendRows(List<Row> rows) {
@@ -123,6 +130,18 @@ final class TestTable implements AutoCloseable {
     return readArrays(table.getSnapshotAt(version).scanFiles(Predicates.alwaysTrue())).stream()
         .map(values -> new StoredRow(Row.fromArray(values), (Long) values[3], (Long) values[4]))
         .toList();
+  }
+
+  long sumValues(long version) {
+    AtomicLong sum = new AtomicLong();
+    reader
+        .openFiles(
+            table.getSnapshotAt(version).scanFiles(Predicates.alwaysTrue()),
+            definition.getSchema().getFields())
+        .forEachRemaining(
+            file ->
+                file.readRows((values, position) -> sum.addAndGet(Row.fromArray(values).value())));
+    return sum.get();
   }
 
   /** Checks that {@code version} has the rows and the lineage of a serial run on the one before. */

@@ -54,7 +54,8 @@ public enum HiddenColumn {
 
   /** Returns whether compaction changes the values of the column that has {@code name}. */
   public static boolean dependsOnFileLayout(Schema schema, String name) {
-    return name.equals(FILE.getName(schema)) || name.equals(POSITION.getName(schema));
+    return name.equalsIgnoreCase(FILE.getName(schema))
+        || name.equalsIgnoreCase(POSITION.getName(schema));
   }
 
   private static List<Field> listFields(Schema schema) {

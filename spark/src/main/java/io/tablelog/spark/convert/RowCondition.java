@@ -70,7 +70,8 @@ public record RowCondition(Schema schema, Expression expression) {
         Seqs.stream(expression.children())
             .map(child -> new RowCondition(schema, child).convertConservatively(fileSchema))
             .toList();
-    return expression instanceof And ? Predicates.and(operands) : Predicates.or(operands);
+    return SparkPredicates.limitDepth(
+        expression instanceof And ? Predicates.and(operands) : Predicates.or(operands));
   }
 
   /** Returns the condition over {@code columns}, one for each column of the table. */

@@ -1,5 +1,6 @@
 package io.tablelog.spark.convert;
 
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Field;
@@ -22,17 +23,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts Spark's predicates on top-level scalar columns. */
 public final class SparkPredicates {
+  /** Leaves room for the levels that a statement and its transaction add. */
+  private static final int MAX_DEPTH = BoundPredicate.MAX_DEPTH - 16;
+
   private SparkPredicates() {}
 
   /** Returns a predicate that every row matches if it matches all of {@code conjuncts}. */
   public static Predicate convertConservatively(Schema schema, Expression[] conjuncts) {
-    return Predicates.and(
-        Arrays.stream(conjuncts).map(conjunct -> relaxPredicate(schema, conjunct)).toList());
+    return limitDepth(
+        Predicates.and(
+            Arrays.stream(conjuncts).map(conjunct -> relaxPredicate(schema, conjunct)).toList()));
   }
 
   /** Returns the equivalent of the conjunction, or empty if there is none. */
   public static Optional<Predicate> convertExactly(Schema schema, Expression... conjuncts) {
-    return convertAll(schema, conjuncts, false).map(Predicates::and);
+    return convertAll(schema, conjuncts, false)
+        .map(Predicates::and)
+        .filter(predicate -> computeDepth(predicate) <= MAX_DEPTH);
+  }
+
+  /** Returns {@code predicate}, or one that matches all rows if it is too deep for a request. */
+  static Predicate limitDepth(Predicate predicate) {
+    return computeDepth(predicate) <= MAX_DEPTH ? predicate : Predicates.alwaysTrue();
+  }
+
+  private static int computeDepth(Predicate predicate) {
+    List<Predicate> children = List.of();
+    if (predicate instanceof Predicate.And and) {
+      children = and.children();
+    } else if (predicate instanceof Predicate.Or or) {
+      children = or.children();
+    } else if (predicate instanceof Predicate.Not not) {
+      children = List.of(not.child());
+    }
+    return 1 + children.stream().mapToInt(SparkPredicates::computeDepth).max().orElse(0);
   }
 
   private static Predicate relaxPredicate(Schema schema, Expression expression) {

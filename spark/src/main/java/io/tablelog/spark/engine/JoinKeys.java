@@ -39,6 +39,7 @@ final class JoinKeys {
   private final List<Expression> nullChecks = new ArrayList<>();
   private final List<Equality> equalities = new ArrayList<>();
   private final Schema schema;
+  private final int conjunctCount;
 
   private record Equality(Expression target, Expression source) {}
 
@@ -46,7 +47,9 @@ final class JoinKeys {
   JoinKeys(RowChange change, Schema schema) {
     this.schema = schema;
     LogicalPlan target = change.target();
-    for (Expression conjunct : Expressions.splitConjuncts(change.joinCondition())) {
+    List<Expression> conjuncts = Expressions.splitConjuncts(change.joinCondition());
+    conjunctCount = conjuncts.size();
+    for (Expression conjunct : conjuncts) {
       if (readsOnly(conjunct, target)) {
         targetConjuncts.add(conjunct);
       } else if (readsOnly(conjunct, change.source().orElseThrow())) {
@@ -90,6 +93,11 @@ final class JoinKeys {
 
   private static boolean isExactNumber(DataType type) {
     return type instanceof IntegralType || type instanceof DecimalType;
+  }
+
+  /** Returns whether each conjunct that reads both rows is one of the equalities. */
+  boolean hasOnlyEqualities() {
+    return targetConjuncts.size() + sourceConjuncts.size() + equalities.size() == conjunctCount;
   }
 
   /** Returns a condition that holds for each target row that has a match. */

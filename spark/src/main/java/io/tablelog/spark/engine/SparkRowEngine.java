@@ -50,6 +50,7 @@ final class SparkRowEngine implements RowEngine {
   private final ThreadLocalCopy<ClauseEvaluator> notMatchedBySource;
   private final int sourceColumnCount;
   private final boolean checksCardinality;
+  private final boolean matchesByKeysAlone;
 
   /** Generated code whose input starts with the target's columns that have {@code columnNames}. */
   private record TargetFunction<T>(List<String> columnNames, ThreadLocalCopy<T> code)
@@ -83,6 +84,7 @@ final class SparkRowEngine implements RowEngine {
     notMatchedBySource = bindClauses(change.notMatchedBySource(), binder);
     sourceColumnCount = sourceColumns.size();
     checksCardinality = change.checksCardinality();
+    matchesByKeysAlone = keys.hasOnlyEqualities();
   }
 
   private static TargetFunction<UnsafeProjection> bindHash(LogicalPlan target, Expression hash) {
@@ -155,6 +157,17 @@ final class SparkRowEngine implements RowEngine {
   public TargetCursor openCursor(TargetFile file, RoaringBitmap positions) {
     return new Cursor(
         new TargetRows(table, joinCondition.columnNames, file, positions, EqualityFilter.NONE));
+  }
+
+  /** A clause reads the first match, and a second one fails the cardinality check. */
+  @Override
+  public int getMaxMatchCount() {
+    return 2;
+  }
+
+  @Override
+  public boolean matchesByKeysAlone() {
+    return matchesByKeysAlone;
   }
 
   @Override

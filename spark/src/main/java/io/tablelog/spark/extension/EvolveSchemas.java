@@ -34,10 +34,10 @@ import scala.Option;
 import scala.collection.immutable.Seq;
 
 /**
- * Adds and widens columns for {@code mergeSchema} and MERGE WITH SCHEMA EVOLUTION, before Spark
- * resolves the write, and in the same commit. Spark 4.1 has no rule for the former. Its rule for
- * the latter alters the table even if the statement fails, and tries to narrow a BIGINT column for
- * an INT source.
+ * Adds and widens columns for {@code mergeSchema} and WITH SCHEMA EVOLUTION, before Spark resolves
+ * the write, and in the same commit. Spark has no rule for the former. Its rule for the latter
+ * alters the table even if the statement fails, and tries to narrow a BIGINT column for an INT
+ * source.
  */
 final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.AnalyzerRule {
   /** Marks a MERGE whose schema evolution this rule has applied. */
@@ -50,8 +50,9 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
       return Relations.resolveTablelogRelation(merge.targetTable())
           .map(target -> evolveForMerge(merge, target))
           .orElse(plan);
-    } else if (WriteStatements.isByName(plan)
-        && WriteOptions.mergesSchema(WriteStatements.getOptions(plan))) {
+    } else if (EvolvingInserts.hasFlag(plan)
+        || (WriteStatements.isByName(plan)
+            && WriteOptions.mergesSchema(WriteStatements.getOptions(plan)))) {
       return WriteStatements.findTarget(plan)
           .flatMap(Relations::resolveTablelogRelation)
           .map(target -> evolveForWrite(plan, target))
@@ -61,9 +62,11 @@ final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.A
   }
 
   private static LogicalPlan evolveForWrite(LogicalPlan write, DataSourceV2Relation target) {
-    return evolveTarget(target, analyzeQuery(write.children().head()).schema())
-        .map(evolved -> WriteStatements.replaceTarget(write, evolved))
-        .orElse(write);
+    StructType input = analyzeQuery(write.children().head()).schema();
+    return EvolvingInserts.clearFlag(
+        evolveTarget(target, EvolvingInserts.nameInput(write, input, target.schema()))
+            .map(evolved -> WriteStatements.replaceTarget(write, evolved))
+            .orElse(write));
   }
 
   /** Returns a plain MERGE into the evolved table. */

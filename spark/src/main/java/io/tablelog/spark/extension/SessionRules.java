@@ -26,6 +26,7 @@ final class SessionRules {
     extensions.injectHintResolutionRule(session -> new SkipCommittedStatements());
     extensions.injectHintResolutionRule(session -> new EvolveSchemas());
     extensions.injectResolutionRule(session -> new AlignAssignments());
+    extensions.injectPlanNormalizationRule(session -> new UnifyTableVersions());
     extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());
     extensions.injectPlannerStrategy(session -> new PlanRowChanges());
     extensions.injectPlannerStrategy(session -> new SerializeCacheRefreshes());

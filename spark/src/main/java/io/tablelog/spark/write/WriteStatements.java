@@ -81,8 +81,12 @@ public final class WriteStatements {
 
   /** The constructors differ between Spark 4.1 and 4.2, but each takes the target first. */
   public static LogicalPlan replaceTarget(LogicalPlan write, LogicalPlan target) {
+    return replaceArgument(write, 0, target);
+  }
+
+  public static LogicalPlan replaceArgument(LogicalPlan write, int index, Object value) {
     Object[] arguments = listArguments(write).toArray();
-    arguments[0] = target;
+    arguments[index] = value;
     return write.makeCopy(arguments);
   }
 

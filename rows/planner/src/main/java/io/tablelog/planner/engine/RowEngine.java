@@ -60,6 +60,19 @@ public interface RowEngine extends Serializable {
    */
   TargetCursor openCursor(TargetFile file, RoaringBitmap positions);
 
+  /** Returns how many matches of one target row {@link TargetCursor#evaluateClauses} needs. */
+  default int getMaxMatchCount() {
+    return Integer.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether only equalities relate the two rows in the ON condition. Two target rows with a
+   * common match then have the same matches.
+   */
+  default boolean matchesByKeysAlone() {
+    return false;
+  }
+
   InsertEvaluator createInsertEvaluator();
 
   /** Receives the key hashes of a file's rows. */

@@ -12,12 +12,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,12 +30,18 @@ final class DriverCopy implements SourceLookup, AutoCloseable {
 
   private final Buckets buckets;
   private final ObjectStore tableStore;
-  private final Queue<RowBlock> fetchedBlocks = new ConcurrentLinkedQueue<>();
+  private final long blockByteCount;
+
+  /** The latest fetches, up to two blocks. Guarded by this object. */
+  private final Queue<RowBlock> fetchedBlocks = new ArrayDeque<>();
+
+  private long fetchedByteCount;
   private final ScratchDirectory scratch =
       new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory());
   private @Nullable ObjectStore localStore;
 
-  DriverCopy(Buckets buckets, ObjectStore tableStore) {
+  DriverCopy(Buckets buckets, ObjectStore tableStore, long blockByteCount) {
+    this.blockByteCount = blockByteCount;
     this.buckets = buckets;
     this.tableStore = tableStore;
   }
@@ -73,14 +79,31 @@ final class DriverCopy implements SourceLookup, AutoCloseable {
   }
 
   @Override
+  public int countFetchableKeys(ImmutableLongArray keyHashes, boolean isPrefetch) {
+    return createLookup().countFetchableKeys(keyHashes, isPrefetch);
+  }
+
+  @Override
   public SourceIndex fetchRows(ImmutableLongArray keyHashes) {
-    RowBlock rows = buckets.readRows(localStore == null ? tableStore : localStore, keyHashes);
+    SourceIndex index = createLookup().fetchRows(keyHashes);
+    retainRows(index.getRows());
+    return index;
+  }
+
+  private BucketLookup createLookup() {
+    return new BucketLookup(buckets, localStore == null ? tableStore : localStore, blockByteCount);
+  }
+
+  private synchronized void retainRows(RowBlock rows) {
     fetchedBlocks.add(rows);
-    return new SourceIndex(rows);
+    fetchedByteCount += rows.getByteCount();
+    while (fetchedByteCount > 2 * blockByteCount) {
+      fetchedByteCount -= fetchedBlocks.remove().getByteCount();
+    }
   }
 
   /** Returns those rows with {@code sourceIndexes} that have been fetched, by source index. */
-  RowBlock selectFetchedRows(RoaringBitmap sourceIndexes) {
+  synchronized RowBlock selectFetchedRows(RoaringBitmap sourceIndexes) {
     RoaringBitmap missing = sourceIndexes.clone();
     RowBlock selected = new RowBlock();
     for (RowBlock rows : fetchedBlocks) {
@@ -93,7 +116,8 @@ final class DriverCopy implements SourceLookup, AutoCloseable {
     return selected.sortRows(selected::getSourceIndex);
   }
 
-  void discardFetchedRows() {
+  synchronized void discardFetchedRows() {
+    fetchedByteCount = 0;
     fetchedBlocks.clear();
   }
 

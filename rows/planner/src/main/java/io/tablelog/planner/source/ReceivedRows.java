@@ -1,6 +1,5 @@
 package io.tablelog.planner.source;
 
-import io.tablelog.storage.ObjectStore;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +7,11 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The source rows that a shuffle has sent to one task, of which it loads a block at a time. */
 final class ReceivedRows implements TaskSource {
-  private final ObjectStore store;
+  /** Slices have a fixed row count, so one with wide rows or repeated keys can have any size. */
+  private static final int MAX_LOADED_BLOCK_COUNT = 4;
+
+  private final Buckets buckets;
+  private final RunStorage storage;
   private final List<SortedRun> runs;
   private final RowSlices slices;
   private final List<SortKeyRange> blocks;
@@ -19,8 +22,13 @@ final class ReceivedRows implements TaskSource {
    * Creates a source whose {@code blocks} are ranges of slice numbers, by which runs are sorted.
    */
   ReceivedRows(
-      ObjectStore store, List<SortedRun> runs, RowSlices slices, List<SortKeyRange> blocks) {
-    this.store = store;
+      Buckets buckets,
+      RunStorage storage,
+      List<SortedRun> runs,
+      RowSlices slices,
+      List<SortKeyRange> blocks) {
+    this.buckets = buckets;
+    this.storage = storage;
     this.runs = runs;
     this.slices = slices;
     this.blocks = blocks;
@@ -32,14 +40,27 @@ final class ReceivedRows implements TaskSource {
         .map(
             block ->
                 new Portion(
-                    slices.selectPositions(inputIndex, positions, block), () -> loadBlock(block)))
+                    slices.selectPositions(inputIndex, positions, block), () -> openLookup(block)))
         .filter(portion -> !portion.positions().isEmpty())
         .toList();
   }
 
+  private SourceLookup openLookup(SortKeyRange block) {
+    // Each run may add two pages that mostly hold other blocks.
+    long maxByteCount =
+        MAX_LOADED_BLOCK_COUNT * storage.runByteCount()
+            + 2L * SortedRun.PAGE_BYTE_COUNT * runs.size();
+    SourceLookup lookup =
+        SortedRun.countBytes(runs, block) <= maxByteCount
+            ? loadBlock(block)
+            : new BucketLookup(buckets, storage.getStore(), storage.runByteCount());
+    return buckets.largeKeys().extendLookup(lookup, storage.getStore());
+  }
+
   private synchronized SourceIndex loadBlock(SortKeyRange block) {
     if (!block.equals(loadedBlock)) {
-      loadedIndex = new SourceIndex(removeDuplicates(SortedRun.readRange(store, runs, block)));
+      loadedIndex =
+          new SourceIndex(removeDuplicates(SortedRun.readRange(storage.getStore(), runs, block)));
       loadedBlock = block;
     }
     return loadedIndex;

@@ -43,7 +43,7 @@ record ShuffleTasks(
   /** Stores a bucket's rows by the number of each slice that requested them. */
   ImmutableList<SortedRun> answerRequests(int bucketNumber, List<SortedRun> requestRuns) {
     Buckets.Bucket bucket = sharedBuckets.get().buckets().get(bucketNumber);
-    SourceIndex index = new SourceIndex(bucket.readRows(storage.getStore()));
+    SourceIndex index = new SourceIndex(bucket.run().readRows(storage.getStore()));
     RowBlock rows = index.getRows();
     RunWriter writer = new RunWriter(storage);
 
@@ -73,8 +73,8 @@ record ShuffleTasks(
   }
 
   /** Sorts rows by partition. The low 12 bits of the sort key let tasks share a large one. */
-  ImmutableList<SortedRun> routeInserts(int bucketNumber, RoaringBitmap sourceIndexes) {
-    RowBlock rows = sharedBuckets.get().buckets().get(bucketNumber).readRows(storage.getStore());
+  ImmutableList<SortedRun> routeInserts(int runIndex, RoaringBitmap sourceIndexes) {
+    RowBlock rows = sharedBuckets.get().listRuns().get(runIndex).readRows(storage.getStore());
     RunWriter writer = new RunWriter(storage);
     partitioner.partitionRows(
         rows,
@@ -90,8 +90,9 @@ record ShuffleTasks(
     return writer.finishRuns();
   }
 
-  RowBlock readInserts(List<SortedRun> runs, SortKeyRange range) {
-    RowBlock rows = SortedRun.readRange(storage.getStore(), runs, range);
+  RowBlock readInserts(List<SortedRun> runs, RangePart part) {
+    RowBlock rows =
+        SortedRun.readPages(storage.getStore(), part.findPages(runs), part.range()::containsKey);
     return rows.sortRows(rows::getSourceIndex);
   }
 }

@@ -7,6 +7,8 @@ import io.tablelog.storage.ObjectStore;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
@@ -20,7 +22,7 @@ import java.util.stream.LongStream;
 final class SortedRun implements Serializable {
 
   private static final long serialVersionUID = 1;
-  private static final int PAGE_BYTE_COUNT = 8 << 10;
+  static final int PAGE_BYTE_COUNT = 8 << 10;
   private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
   private final String path;
@@ -32,6 +34,20 @@ final class SortedRun implements Serializable {
 
   /** The pages from {@code startPage} up to, and without, {@code endPage}. */
   record PageRange(SortedRun run, int startPage, int endPage) {
+    int getByteCount() {
+      return startPage < endPage ? run.offsets[endPage] - run.offsets[startPage] : 0;
+    }
+
+    /** Returns the pages that start between the offsets, which count from this range's start. */
+    PageRange selectPages(long startOffset, long endOffset) {
+      return new PageRange(run, findPage(startOffset), findPage(endOffset));
+    }
+
+    private int findPage(long offset) {
+      int page = countLesser(run.offsets, run.offsets[startPage] + offset);
+      return Math.max(startPage, Math.min(endPage, page));
+    }
+
     private CompletableFuture<byte[]> fetchBytes(ObjectStore store) {
       int start = run.offsets[startPage];
       return startPage < endPage
@@ -88,7 +104,8 @@ final class SortedRun implements Serializable {
 
   /** Splits all sort keys into ranges, each with about {@code byteCount} of {@code runs}. */
   static List<SortKeyRange> splitKeys(List<SortedRun> runs, long byteCount) {
-    long[] pages = runs.stream().flatMapToLong(SortedRun::describePages).sorted().toArray();
+    long[] pages =
+        runs.stream().flatMapToLong(run -> run.describePages(page -> true)).sorted().toArray();
     List<SortKeyRange> ranges = new ArrayList<>();
     long firstKey = Integer.MIN_VALUE;
     long rangeByteCount = 0;
@@ -102,6 +119,36 @@ final class SortedRun implements Serializable {
       }
     }
     return ranges;
+  }
+
+  /** Returns the size of the pages of {@code runs} that may hold {@code range}. */
+  static long countBytes(List<SortedRun> runs, SortKeyRange range) {
+    return runs.stream().mapToLong(run -> run.findPages(range).getByteCount()).sum();
+  }
+
+  /** Returns the sort keys that each fill more than {@code maxByteCount} of whole pages. */
+  static Set<Integer> findLargeKeys(List<SortedRun> runs, long maxByteCount) {
+    long[] pages =
+        runs.stream()
+            .flatMapToLong(
+                run -> run.describePages(page -> run.firstKeys[page] == run.lastKeys[page]))
+            .sorted()
+            .toArray();
+    Set<Integer> largeKeys = new TreeSet<>();
+    long keyByteCount = 0;
+    for (int index = 0; index < pages.length; index++) {
+      int key = (int) (pages[index] >> 32);
+      boolean continuesKey = index > 0 && key == (int) (pages[index - 1] >> 32);
+      keyByteCount = (continuesKey ? keyByteCount : 0) + (int) pages[index];
+      if (keyByteCount > maxByteCount) {
+        largeKeys.add(key);
+      }
+    }
+    return largeKeys;
+  }
+
+  RowBlock readRows(ObjectStore store) {
+    return readRange(store, List.of(this), SortKeyRange.ALL);
   }
 
   String getPath() {
@@ -120,8 +167,9 @@ final class SortedRun implements Serializable {
   }
 
   /** Returns each page's last key, in the high half, with its size. */
-  private LongStream describePages() {
+  private LongStream describePages(IntPredicate filter) {
     return IntStream.range(0, lastKeys.length)
+        .filter(filter)
         .mapToLong(page -> ((long) lastKeys[page] << 32) | (offsets[page + 1] - offsets[page]));
   }
 

@@ -18,12 +18,16 @@ record SplitRuns(List<SortedRun> runs, List<Integer> firstIndexes) implements Se
 
   /** Adds the rows in {@code range} to {@code target}, with their indexes in the whole source. */
   void readRange(ObjectStore store, SortKeyRange range, RowBlock target) {
+    readPart(store, new RangePart(range, 0, 1), target);
+  }
+
+  void readPart(ObjectStore store, RangePart part, RowBlock target) {
     SortedRun.fetchPages(
         store,
-        runs.stream().map(run -> run.findPages(range)).toList(),
+        part.findPages(runs),
         (bytes, index) -> {
           RowBlock rows = new RowBlock(bytes.length);
-          rows.addEncodedRows(bytes, range::containsKey);
+          rows.addEncodedRows(bytes, part.range()::containsKey);
           target.copyRows(rows, firstIndexes.get(index));
         });
   }

@@ -67,8 +67,10 @@ final class StoredRows implements SourceRows {
     var requests = broadcastRuns(execution.runTasks("Reading keys", scans));
     var responses =
         broadcastRuns(
-            runOnBuckets(
-                "Joining keys", number -> () -> shuffle.answerRequests(number, requests.get())));
+            runTasks(
+                "Joining keys",
+                buckets.buckets().size(),
+                number -> () -> shuffle.answerRequests(number, requests.get())));
     NavigableSet<Integer> blockEnds = new TreeSet<>();
     for (SortKeyRange block :
         SortedRun.splitKeys(responses.get(), 2 * execution.getBlockByteCount())) {
@@ -86,7 +88,11 @@ final class StoredRows implements SourceRows {
               List.copyOf(inputs.subList(start, end)),
               () ->
                   new ReceivedRows(
-                      shuffle.storage().getStore(), responses.get(), taskSlices, blocks)));
+                      shuffle.sharedBuckets().get(),
+                      shuffle.storage(),
+                      responses.get(),
+                      taskSlices,
+                      blocks)));
     }
     return assignments;
   }
@@ -94,11 +100,11 @@ final class StoredRows implements SourceRows {
   @Override
   public SourceLookup openDriverLookup() {
     if (driverCopy == null) {
-      driverCopy = new DriverCopy(buckets, storage.getStore());
+      driverCopy = new DriverCopy(buckets, storage.getStore(), storage.runByteCount());
       driverCopy.downloadRuns();
     }
     driverCopy.discardFetchedRows();
-    return driverCopy;
+    return buckets.largeKeys().extendLookup(driverCopy, storage.getStore());
   }
 
   @Override
@@ -114,12 +120,16 @@ final class StoredRows implements SourceRows {
     SerializableSupplier<RoaringBitmap> indexes = execution.broadcastValue(sourceIndexes);
     var runs =
         broadcastRuns(
-            runOnBuckets(
+            runTasks(
                 "Partitioning new rows",
+                buckets.listRuns().size(),
                 number -> () -> shuffle.routeInserts(number, indexes.get())));
     List<SerializableSupplier<RowBlock>> blocks = new ArrayList<>();
-    for (SortKeyRange range : SortedRun.splitKeys(runs.get(), 2 * execution.getBlockByteCount())) {
-      blocks.add(() -> shuffle.readInserts(runs.get(), range));
+    long taskByteCount = 2 * execution.getBlockByteCount();
+    for (SortKeyRange range : SortedRun.splitKeys(runs.get(), taskByteCount)) {
+      for (RangePart part : RangePart.splitRange(runs.get(), range, taskByteCount)) {
+        blocks.add(() -> shuffle.readInserts(runs.get(), part));
+      }
     }
     return blocks;
   }
@@ -131,10 +141,10 @@ final class StoredRows implements SourceRows {
     }
   }
 
-  private <T extends Serializable> List<T> runOnBuckets(
-      String description, IntFunction<SerializableSupplier<T>> taskFactory) {
+  private <T extends Serializable> List<T> runTasks(
+      String description, int taskCount, IntFunction<SerializableSupplier<T>> taskFactory) {
     return execution.runTasks(
-        description, IntStream.range(0, buckets.buckets().size()).mapToObj(taskFactory).toList());
+        description, IntStream.range(0, taskCount).mapToObj(taskFactory).toList());
   }
 
   private SerializableSupplier<ImmutableList<SortedRun>> broadcastRuns(

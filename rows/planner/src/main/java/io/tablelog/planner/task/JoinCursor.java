@@ -6,41 +6,54 @@ import io.tablelog.planner.engine.Action;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.TargetCursor;
 import io.tablelog.planner.engine.TargetFile;
-import io.tablelog.planner.source.SourceIndex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Iterates over rows of a target file, each with the source rows that match it. */
 final class JoinCursor {
-  private static final int BATCH_SIZE = 64;
-
   private final TargetCursor target;
   private final IntIterator positions;
   private final KeyMatches keyMatches;
+  private final ChainReader chains;
+  private final int maxMatchCount;
+  private final boolean matchesByKeysAlone;
+  private final RepeatedKeys repeatedKeys = new RepeatedKeys();
+
+  /** The first matches of the current row. */
   private final List<byte[]> sourceRows = new ArrayList<>();
 
-  /** The first source row of each key match, from {@link #batchStart} on. */
-  private byte[][] batchRows = {};
+  /** The source indexes of its matches. Most rows have too few to pay for a bitmap. */
+  private final int[] firstIndexes = new int[RepeatedKeys.MIN_MATCH_COUNT];
 
-  private int batchStart;
+  private RoaringBitmap laterIndexes = new RoaringBitmap();
+  private int candidateCount;
+  private int matchCount;
   private int keyMatchIndex;
   private int position;
+
+  /** Counts the target rows that match each source row. */
+  interface MatchConsumer extends IntConsumer {
+    void acceptMatches(RoaringBitmap sourceIndexes, int targetRowCount);
+  }
 
   /** Opens the rows at {@code positions}. Only those among {@code keyMatches} can match. */
   JoinCursor(RowEngine engine, TargetFile file, RoaringBitmap positions, KeyMatches keyMatches) {
     this.target = engine.openCursor(file, positions);
     this.positions = positions.getIntIterator();
     this.keyMatches = keyMatches;
+    this.chains = new ChainReader(keyMatches);
+    this.maxMatchCount = engine.getMaxMatchCount();
+    this.matchesByKeysAlone = engine.matchesByKeysAlone();
   }
 
-  /**
-   * Moves to the next row, if there is one, and reports the source index of each of its matches.
-   */
-  boolean advanceRow(IntConsumer matchConsumer) {
+  /** Moves to the next row, if there is one. All matches have been reported once there is none. */
+  boolean advanceRow(MatchConsumer matchConsumer) {
     if (!positions.hasNext()) {
+      repeatedKeys.flushMatches(matchConsumer);
       return false;
     }
     position = positions.next();
@@ -68,30 +81,43 @@ final class JoinCursor {
     return target.evaluateClauses(sourceRows, output);
   }
 
-  private void findSourceRows(IntConsumer matchConsumer) {
-    SourceIndex index = keyMatches.index();
-    ImmutableIntArray ordinals = keyMatches.ordinals();
-    if (keyMatchIndex >= batchStart + batchRows.length) {
-      batchStart = keyMatchIndex;
-      batchRows =
-          index
-              .getRows()
-              .getRows(
-                  ordinals.subArray(
-                      batchStart, Math.min(ordinals.length(), batchStart + BATCH_SIZE)));
+  private void findSourceRows(MatchConsumer matchConsumer) {
+    long keyHash = keyMatches.keyHashes().get(keyMatchIndex);
+    Optional<List<byte[]>> knownMatches = repeatedKeys.reuseMatches(keyHash, target);
+    if (knownMatches.isPresent()) {
+      sourceRows.addAll(knownMatches.get());
+      return;
     }
-    int firstOrdinal = ordinals.get(keyMatchIndex);
-    for (int ordinal = firstOrdinal;
-        ordinal != SourceIndex.END;
-        ordinal = index.findNext(ordinal)) {
-      byte[] row =
-          ordinal == firstOrdinal
-              ? batchRows[keyMatchIndex - batchStart]
-              : index.getRows().getRow(ordinal);
-      if (target.matchesRow(row)) {
-        sourceRows.add(row);
-        matchConsumer.accept(index.getRows().getSourceIndex(ordinal));
+    candidateCount = 0;
+    matchCount = 0;
+    chains.readRows(
+        keyMatchIndex,
+        (row, sourceIndex) -> {
+          candidateCount++;
+          if (target.matchesRow(row)) {
+            addMatch(row, sourceIndex);
+            matchConsumer.accept(sourceIndex);
+          }
+        });
+    if (matchesByKeysAlone && matchCount >= firstIndexes.length) {
+      if (repeatedKeys.isFull()) {
+        repeatedKeys.flushMatches(matchConsumer);
       }
+      laterIndexes.add(firstIndexes);
+      repeatedKeys.addMatches(keyHash, sourceRows, laterIndexes, matchCount == candidateCount);
+      laterIndexes = new RoaringBitmap();
     }
+  }
+
+  private void addMatch(byte[] row, int sourceIndex) {
+    if (matchCount < maxMatchCount) {
+      sourceRows.add(row);
+    }
+    if (matchCount < firstIndexes.length) {
+      firstIndexes[matchCount] = sourceIndex;
+    } else if (matchesByKeysAlone) {
+      laterIndexes.add(sourceIndex);
+    }
+    matchCount++;
   }
 }

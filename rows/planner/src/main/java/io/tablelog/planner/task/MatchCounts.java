@@ -31,6 +31,15 @@ public final class MatchCounts implements Serializable {
     addCounts(counts);
   }
 
+  /** Counts {@code matchCount} matches for each of {@code sourceIndexes}. */
+  void addMatches(RoaringBitmap sourceIndexes, int matchCount) {
+    MatchCounts counts = new MatchCounts();
+    for (int bits = matchCount; bits != 0; bits &= bits - 1) {
+      counts.getSlice(Integer.numberOfTrailingZeros(bits)).or(sourceIndexes);
+    }
+    addCounts(counts);
+  }
+
   public void addCounts(MatchCounts other) {
     for (int first = 0; first < other.slices.size(); first++) {
       RoaringBitmap carry = other.slices.get(first);

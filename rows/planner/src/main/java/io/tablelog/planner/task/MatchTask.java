@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -262,7 +261,7 @@ public final class MatchTask implements AutoCloseable {
   }
 
   /** Collects source indexes, because bitmaps are built much faster from sorted ones. */
-  private final class MatchBuffer implements IntConsumer {
+  private final class MatchBuffer implements JoinCursor.MatchConsumer {
     private final MatchCounts counts = new MatchCounts();
     private int[] sourceIndexes = {};
     private int count;
@@ -275,6 +274,13 @@ public final class MatchTask implements AutoCloseable {
         if (count == MAX_BUFFERED_MATCH_COUNT) {
           finishCounts();
         }
+      }
+    }
+
+    @Override
+    public void acceptMatches(RoaringBitmap indexes, int targetRowCount) {
+      if (plan.insertsRows()) {
+        counts.addMatches(indexes, targetRowCount);
       }
     }
 

@@ -1,0 +1,7 @@
+# A merge on a repeated key took quadratic time
+
+- **Found by:** Model-made directed tests of `9b1592aa`.
+- **Symptom:** An insert-only merge of 200,000 rows with one key, into as many, did not finish.
+- **Cause:** The join evaluated the `ON` condition for every pair.
+- **Fix:** If only equalities relate the two rows, `RepeatedKeys` reuses a key's matches for the later rows of a file. Other conditions are still evaluated for every pair with an equal key, and so are target rows that match nothing before the first that does.
+- **Test:** `RowChangeTest.comparesARepeatedKeyOnceForEachRow`, and the planner's `SerialEquivalenceTest`.

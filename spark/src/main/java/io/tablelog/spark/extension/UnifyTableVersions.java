@@ -1,0 +1,76 @@
+package io.tablelog.spark.extension;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.VersionedTable;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import scala.PartialFunction;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Spark loads one version for each name in a query, but a table has several names: its namespace is
+ * case-insensitive, and catalogs may share a warehouse. This rule moves all to the newest version.
+ */
+final class UnifyTableVersions extends Rule<LogicalPlan> {
+  @Override
+  public LogicalPlan apply(LogicalPlan plan) {
+    Map<String, DataSourceV2Relation> newestByTableId = new HashMap<>();
+    Comparator<DataSourceV2Relation> byVersion =
+        Comparator.comparingLong(relation -> getVersion(relation).snapshot().getVersion());
+    plan.foreachWithSubqueries(
+        node -> {
+          if (node instanceof DataSourceV2Relation relation && readsHead(relation)) {
+            newestByTableId.merge(
+                getVersion(relation).getTableId(), relation, BinaryOperator.maxBy(byVersion));
+          }
+          return BoxedUnit.UNIT;
+        });
+    return newestByTableId.isEmpty()
+        ? plan
+        : plan.transformUpWithSubqueries(
+            PartialFunction.fromFunction(
+                node ->
+                    node instanceof DataSourceV2Relation relation && readsHead(relation)
+                        ? copyVersion(
+                            relation,
+                            newestByTableId.getOrDefault(
+                                getVersion(relation).getTableId(), relation))
+                        : node));
+  }
+
+  /** A pinned table reports no version. */
+  private static boolean readsHead(DataSourceV2Relation relation) {
+    return relation.table() instanceof VersionedTable table
+        && !table.getTableVersion().timeTravel()
+        && relation.table().version() != null;
+  }
+
+  private static TableVersion getVersion(DataSourceV2Relation relation) {
+    return ((VersionedTable) relation.table()).getTableVersion();
+  }
+
+  private static LogicalPlan copyVersion(
+      DataSourceV2Relation relation, DataSourceV2Relation newest) {
+    if (relation.name().equals(newest.name()) || relation.table().equals(newest.table())) {
+      return relation;
+    }
+    checkState(
+        getVersion(relation).getSchema().equals(getVersion(newest).getSchema()),
+        "The schema of table %s changed while the query was planned; run it again",
+        relation.name());
+    return relation.copy(
+        newest.table(),
+        relation.output(),
+        relation.catalog(),
+        relation.identifier(),
+        relation.options(),
+        relation.timeTravelSpec());
+  }
+}
