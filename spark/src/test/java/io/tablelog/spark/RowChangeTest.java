@@ -516,4 +516,15 @@ class RowChangeTest extends SparkFixture {
         "UPDATE t SET v = 'new' WHERE " + condition);
     assertCounts(7, 1);
   }
+
+  @Test
+  void runsAgainIfCompactionMovesARowToAPositionThatItSelects() {
+    runSql(
+        "CREATE TABLE u PARTITIONED BY (p) AS SELECT 3 - id AS id, id % 2 AS p FROM range(0, 4, 1, 1)");
+    registerHook(
+        runConcurrently(
+            "CALL lake.system.compact('u', condition => 'p = 1', sort_by => 'id', rewrite_all => true)"));
+    runSql("DELETE FROM u WHERE run_hook(_pos) = 0 AND id IN (0, 3)");
+    assertThat(queryRows("SELECT id FROM u")).containsExactlyInAnyOrder("1", "2");
+  }
 }

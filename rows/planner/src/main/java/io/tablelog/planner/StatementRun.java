@@ -51,6 +51,7 @@ final class StatementRun {
   private final FileEdits edits;
   private final IncrementalResult result;
   private final WriterDelays delays;
+  private boolean hasAdvanced;
 
   StatementRun(
       Transaction transaction,
@@ -138,7 +139,9 @@ final class StatementRun {
 
   /** Returns empty if the statement needs another round. */
   private Optional<Committed> tryCommit(@Nullable BatchId batch, boolean isLastPass) {
-    if (!isLastPass && delays.isStillConverging()) {
+    // The log does not refuse a commit for the compaction of a file that it only read.
+    boolean mayMissCompaction = statement.dependsOnFileLayout() && !hasAdvanced;
+    if (!isLastPass && (mayMissCompaction || delays.isStillConverging())) {
       return Optional.empty();
     }
     if (result.getRoundCount() > 1 && !transaction.isHolding()) {
@@ -206,6 +209,7 @@ final class StatementRun {
 
   private void advanceReadVersion() {
     List<Change> commits = transaction.advanceReadVersion();
+    hasAdvanced = true;
     for (Change commit : commits) {
       if ((commit.entry().kind() != HistoryEntry.Kind.COMPACTION || statement.dependsOnFileLayout())
           && Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
