@@ -146,6 +146,9 @@ def test_incremental_reads_are_refused(warehouse, spark):
                 f"table => 'default.growing', options => map({option}))"
             )
             spark.run_sql("SELECT * FROM growing_changes")
+    for catalog in ("manifests", "planned", "format3"):
+        with pytest.raises(RuntimeError, match="not supported in changelog scans"):
+            spark.run_sql(f"SELECT * FROM {catalog}.default.growing.changes")
 
 
 def test_writes_are_refused(warehouse, trino, spark):

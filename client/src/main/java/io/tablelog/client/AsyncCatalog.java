@@ -23,6 +23,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
@@ -300,8 +301,23 @@ public final class AsyncCatalog {
     return Futures.recoverFailure(
         readHead(createService(scheduler), name)
             .thenApply(head -> head.getExists() ? Optional.of(name) : Optional.empty()),
-        PermissionDeniedException.class,
-        denied -> completedFuture(Optional.empty()));
+        TablelogException.class,
+        failure -> completedFuture(classifyUnreadableTable(name, failure)));
+  }
+
+  /** Omits a table that the token or the storage role may not read, and lists a damaged one. */
+  private static Optional<String> classifyUnreadableTable(String name, TablelogException failure) {
+    if (failure instanceof PermissionDeniedException) {
+      return Optional.empty();
+    }
+    if (failure.getCause() instanceof ServiceException service
+        && service.getCode() == ServiceException.Code.INTERNAL) {
+      boolean isDenied =
+          service.getCause() instanceof StorageException storage
+              && storage.getReason().equals("HTTP 403 AccessDenied");
+      return isDenied ? Optional.empty() : Optional.of(name);
+    }
+    throw failure;
   }
 
   static CompletableFuture<ReadResponse> readHead(TableService service, String name) {

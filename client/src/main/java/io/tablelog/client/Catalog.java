@@ -117,7 +117,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   /**
-   * Returns the sorted names of the tables that the caller may read.
+   * Returns the sorted names of the tables that the caller may read, including damaged ones.
    *
    * @throws PermissionDeniedException if the servers reject the token or the warehouse
    */

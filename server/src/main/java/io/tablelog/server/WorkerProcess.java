@@ -7,13 +7,14 @@ import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.server.access.AccessPolicy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Configures the process of a server's maintenance worker. The worker is a client of the members if
- * the server's own token and trusted certificates allow that. Otherwise it commits directly, with
- * the server's access to the store. Thread-safe.
+ * Configures the process of a server's maintenance worker. The worker is a client of the members,
+ * which enforce the rights of the server's own token. It commits directly, with the server's access
+ * to the store, only if they would not serve it and no token limits it. Thread-safe.
  */
 final class WorkerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
@@ -21,6 +22,7 @@ final class WorkerProcess {
   private final ServerSettings settings;
   private final List<String> members;
   private final Runnable pingOwnAddress;
+  private final AtomicBoolean hasWarnedOfMissingToken = new AtomicBoolean();
 
   /** Stays true, so that an overloaded server's worker does not start to compete with it. */
   private volatile boolean hasConnected;
@@ -39,11 +41,21 @@ final class WorkerProcess {
             .authenticateToken(security.token().orElse(null))
             .filter(WorkerProcess::mayWriteAllTables)
             .isPresent();
+    boolean isRestricted = security.token().isPresent() && !mayWrite;
+    if (isRestricted) {
+      LOG.warn(
+          "This server's TABLELOG_TOKEN is unknown or lacks the write right on some tables, so its maintenance worker neither compacts them nor erases their deleted rows");
+    } else if (!mayWrite && !hasWarnedOfMissingToken.getAndSet(true)) {
+      LOG.warn(
+          "TABLELOG_TOKEN is not set, so the maintenance worker commits directly, without a principal");
+    }
     ProcessBuilder builder = new ProcessBuilder(settings.workerCommand());
     Map<String, String> environment = builder.environment();
     environment.putAll(settings.environment());
     environment.put("TABLELOG_WAREHOUSE", settings.warehouse());
-    environment.put("TABLELOG_SERVERS", mayWrite && canConnect() ? String.join(",", members) : "");
+    environment.put(
+        "TABLELOG_SERVERS",
+        isRestricted || (mayWrite && canConnect()) ? String.join(",", members) : "");
     environment.put(
         "TABLELOG_TLS", security.usesTls().orElse(settings.tls().isPresent()).toString());
     security.token().ifPresent(token -> environment.put("TABLELOG_TOKEN", token));

@@ -15,10 +15,12 @@ import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -36,6 +38,7 @@ import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
@@ -49,6 +52,7 @@ import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
@@ -60,6 +64,7 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.apache.iceberg.util.ThreadPools;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +133,128 @@ final class IcebergCatalogTest extends ServerFixture {
 
       assertThat(planLiveRowCounts(reader.loadTable(IDENTIFIER))).isEqualTo(expectedCounts);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "int",
+        "bigint",
+        "date",
+        "timestamp",
+        "timestamp_ntz",
+        "string",
+        "binary",
+        "decimal(9,2)",
+        "boolean"
+      })
+  void plansExactlyTheMatchingPartitionsOnTheServer(String type) {
+    List<Object> literals =
+        switch (type) {
+          case "string" -> List.of("a", "ab", "b");
+          case "binary" -> List.of(new byte[] {1}, new byte[] {1, 2}, new byte[] {-1});
+          case "decimal(9,2)" -> List.of(new BigDecimal("-1.50"), new BigDecimal("1.50"));
+          case "boolean" -> List.of(false, true);
+          default -> List.of(-1L, 0L, 1L);
+        };
+    catalog.dropTable(TABLE);
+    TableDefinition definition = TableDefinition.parseText("id bigint, part " + type, "part");
+    table = catalog.createTable(TABLE, definition);
+    try (Append append = table.beginAppend()) {
+      for (Object literal : literals) {
+        append.addFile(
+            DataFile.builder()
+                .setPath(append.getFileAllocator().allocatePath())
+                .setByteCount(100)
+                .setRowCount(100)
+                .addPartitionValue(
+                    2, Value.of(definition.getPartitionFields().get(0).type(), literal))
+                .build());
+      }
+      append.commitWithoutBatchId();
+    }
+    TableScan manifestScan = openReader(server, "client").loadTable(IDENTIFIER).newScan();
+    TableScan serverScan = openReader(server, "server").loadTable(IDENTIFIER).newScan();
+    List<Expression> filters =
+        new ArrayList<>(List.of(Expressions.in("part", literals.subList(0, 2))));
+    for (Object literal : literals) {
+      filters.add(Expressions.equal("part", literal));
+      filters.add(Expressions.lessThan("part", literal));
+      filters.add(Expressions.greaterThan("part", literal));
+      if (literal instanceof String prefix) {
+        filters.add(Expressions.startsWith("part", prefix));
+      }
+    }
+
+    for (Expression term : filters) {
+      for (Expression filter : List.of(term, Expressions.not(term))) {
+        assertThat(planLocations(serverScan.filter(filter)))
+            .as("filter=%s", filter)
+            .isEqualTo(planLocations(manifestScan.filter(filter)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      floats = {
+        7.038531E-26f,
+        0.1f,
+        Float.MAX_VALUE,
+        Float.POSITIVE_INFINITY,
+        Float.NEGATIVE_INFINITY
+      })
+  void keepsTheValueOfAFloatLiteralInThePlanAndItsResidual(float literal) {
+    table.alterTable(SchemaChange.addColumn("score", PrimitiveType.FLOAT));
+    Value bound = Value.ofDouble(literal);
+    try (Append append = table.beginAppend()) {
+      append.addFile(
+          DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setByteCount(100)
+              .setRowCount(100)
+              .addPartitionValue(2, Value.ofString("a"))
+              .addStatistics(new ColumnStatistics(3, 0, 0, bound, bound))
+              .build());
+      addFiles(append, "b", 1);
+      append.commitWithoutBatchId();
+    }
+    TableScan scan = openReader(server, "server").loadTable(IDENTIFIER).newScan();
+    Types.StructType rowType = scan.schema().select("score").asStruct();
+
+    assertThat(planLocations(scan.filter(Expressions.equal("score", literal)))).hasSize(2);
+    for (Expression term :
+        List.of(
+            Expressions.equal("score", literal),
+            Expressions.lessThan("score", literal),
+            Expressions.greaterThan("score", literal),
+            Expressions.in("score", literal, 1f))) {
+      for (Expression filter : List.of(term, term.negate())) {
+        Expression residual =
+            scan.useSnapshot(3).filter(filter).planFiles().iterator().next().residual();
+        for (float score :
+            new float[] {
+              literal, -literal, Math.nextUp(literal), Math.nextDown(literal), 1, Float.NaN
+            }) {
+          PartitionData row = new PartitionData(rowType);
+          row.set(0, score);
+          assertThat(new Evaluator(rowType, residual).eval(row))
+              .as("filter=%s score=%s", filter, score)
+              .isEqualTo(new Evaluator(rowType, filter).eval(row));
+        }
+      }
+    }
+  }
+
+  @Test
+  void plansAScanThatSelectsMetadataColumns() {
+    appendFiles("a", 1);
+    String request =
+        """
+        {"snapshot-id": 2, "select": ["id", "_row_id", "_pos", "_file", "_partition", "_partition.tag"]}
+        """;
+
+    assertThat(postJson("/plan", request).body()).contains("data-file");
   }
 
   @Test
@@ -530,7 +657,7 @@ final class IcebergCatalogTest extends ServerFixture {
   }
 
   private static List<String> listManifests(org.apache.iceberg.Table loaded) {
-    return loaded.currentSnapshot().allManifests(loaded.io()).stream()
+    return loaded.currentSnapshot().dataManifests(loaded.io()).stream()
         .map(ManifestFile::path)
         .toList();
   }

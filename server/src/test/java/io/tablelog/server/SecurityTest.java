@@ -2,6 +2,7 @@ package io.tablelog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
@@ -34,6 +35,9 @@ import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -86,6 +90,86 @@ class SecurityTest extends ServerFixture {
     Catalog admin = openAs("admin");
     admin.createTable(TABLE, DEFINITION);
     admin.createTable("salaries", DEFINITION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,false", "1,true", "2,true"})
+  void keepsADirectLeaseFromAnotherWriterAfterItsTokenIsReplaced(
+      int formatVersion, boolean restartsServer) throws Exception {
+    createTable("durable", formatVersion);
+    long leaseId =
+        closeLater(Catalog.builder().setObjectStore(store).setToken("stream-secret").build())
+            .loadTable("durable")
+            .openLease(Duration.ofHours(1))
+            .getId();
+    Path tokens =
+        writeTokens(
+            formatGrant("new", "durable", "write").replace("\"new\"", "\"stream\""),
+            formatGrant("other", "durable", "write"));
+    if (restartsServer) {
+      server.close();
+      server = startServer(configureServer().setTls(tls).setTokenFile(tokens));
+    }
+    waitUntil(() -> fetchAs("/metrics", "Bearer new-secret").statusCode() == 200);
+    Table other = openAs("other").loadTable("durable");
+
+    assertThatThrownBy(() -> other.releaseLease(leaseId))
+        .isInstanceOf(PermissionDeniedException.class);
+    if (!restartsServer) {
+      assertThatThrownBy(() -> other.renewLease(leaseId))
+          .isInstanceOf(PermissionDeniedException.class);
+    }
+    openAs("new").loadTable("durable").renewLease(leaseId);
+  }
+
+  @Test
+  void commitsNothingWithARevokedTokenWhileNoServerRuns() throws Exception {
+    long version = appendAfterRevocation(store);
+
+    KnownBugs.expectFailure(
+        "known-k32-revoked-token-commits-in-fallback", () -> assertThat(version).isEqualTo(2));
+  }
+
+  @Test
+  void enforcesARevocationThroughAStorageRoleThatCannotWriteTheLog() throws Exception {
+    ObjectStore role =
+        injectFailure(
+            (method, key) ->
+                method.matches("putObject|createIfAbsent")
+                    && !key.matches("[^/]+/(data|metadata)/.*"),
+            new StorageException("PUT failed", "HTTP 403 AccessDenied", false, null));
+
+    assertThat(appendAfterRevocation(role)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "[null]", "[NULL_RIGHT]", "[BLANK_PRINCIPAL]"})
+  void namesATokenFileWithInvalidContent(String content) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("other.json"),
+            content
+                .replace("NULL_RIGHT", formatGrant("job", "*", "read").replace("\"read\"", "null"))
+                .replace("BLANK_PRINCIPAL", formatGrant(" ", "*", "read")));
+
+    assertThatThrownBy(() -> new TokenFile(file))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(file.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToStartWithTheKeyOfAnotherCertificate(boolean usesRsa) throws IOException {
+    HeldCertificate.Builder builder = new HeldCertificate.Builder();
+    HeldCertificate other = (usesRsa ? builder.rsa2048() : builder.ecdsa256()).build();
+    Path key = Files.writeString(directory.resolve("other-key.pem"), other.privateKeyPkcs8Pem());
+    Path chain = Files.writeString(directory.resolve("other-chain.pem"), other.certificatePem());
+
+    assertThatThrownBy(
+            () -> startServer(configureServer().setTls(new TlsFiles(tls.certificateChain(), key))))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(key.toString(), "does not match");
+    assertThat(new TlsFiles(chain, key).createSslContext()).isNotNull();
   }
 
   @Test
@@ -169,7 +253,14 @@ class SecurityTest extends ServerFixture {
     assertThat(table.getSnapshot().getFormatVersion()).isEqualTo(formatVersion);
     assertThat(table.commitFiles(files, BatchId.of("stream", 1)).version()).isEqualTo(2);
     table.releaseLease(lease.getId());
-    assertThatThrownBy(() -> table.releaseLease(transactionLeaseId))
+    // Only a server that never read the replaced token cannot attribute the transaction's lease.
+    server.close();
+    server =
+        startServer(configureServer().setTls(tls).setTokenFile(directory.resolve("tokens.json")));
+    Table afterRestart = openAs("new").loadTable("durable");
+    assertThatThrownBy(() -> afterRestart.renewLease(transactionLeaseId))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> afterRestart.releaseLease(transactionLeaseId))
         .isInstanceOf(PermissionDeniedException.class);
   }
 
@@ -366,6 +457,27 @@ class SecurityTest extends ServerFixture {
     assertThat(table.runCleanup(options.withDryRun(true)).orphanCount()).isEqualTo(1);
   }
 
+  /**
+   * Appends before and after the token is revoked and the server stops. Returns the head version.
+   */
+  private long appendAfterRevocation(ObjectStore clientStore) throws Exception {
+    Table table =
+        closeLater(
+                configureFallback("stream")
+                    .setObjectStore(clientStore)
+                    .setRequestTimeout(Duration.ofSeconds(10))
+                    .build())
+            .loadTable(TABLE);
+    DurableLease lease = table.openLease(Duration.ofHours(1));
+    table.commitFiles(List.of(uploadFile(table, lease)), BatchId.of("writer", 1));
+    List<DataFile> files = List.of(uploadFile(table, table.openLease(Duration.ofHours(1))));
+    writeTokens(formatGrant("admin", "*", "admin"));
+    waitUntil(() -> fetchAs("/metrics", "Bearer stream-secret").statusCode() == 401);
+    server.close();
+    var unused = catchThrowable(() -> table.commitFiles(files, BatchId.of("writer", 2)));
+    return table.getSnapshot().getVersion();
+  }
+
   @CanIgnoreReturnValue
   private Path writeTokens(String... grants) throws IOException {
     return Files.writeString(
@@ -411,5 +523,11 @@ class SecurityTest extends ServerFixture {
         httpClient,
         HttpRequest.newBuilder(server.getHttpUri().resolve(path))
             .header("Authorization", authorization));
+  }
+
+  private static DataFile uploadFile(Table table, DurableLease lease) {
+    DataFile file = describeFile(lease.createFileAllocator().allocatePath());
+    table.getObjectStore().putObject(file.getPath(), new byte[0]).join();
+    return file;
   }
 }

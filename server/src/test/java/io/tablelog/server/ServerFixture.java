@@ -1,5 +1,6 @@
 package io.tablelog.server;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
@@ -15,6 +16,8 @@ import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
 import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +27,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -67,6 +72,20 @@ abstract class ServerFixture {
         .setEnvironment(Map.of())
         .setServers(List.of(servers))
         .setDirectFallback(false);
+  }
+
+  /** Returns a view of the store that fails the calls whose method name and key match. */
+  final ObjectStore injectFailure(
+      BiPredicate<String, String> matchesCall, StorageException failure) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (proxy, method, arguments) ->
+            method.getReturnType() == CompletableFuture.class
+                    && arguments != null
+                    && arguments[0] instanceof String key
+                    && matchesCall.test(method.getName(), key)
+                ? CompletableFuture.failedFuture(failure)
+                : method.invoke(store, arguments));
   }
 
   final Catalog openClient(TableServer server) {

@@ -4,25 +4,69 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.storage.StorageException;
 import java.io.File;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Renders the page in the Chromium on PATH, and is skipped without one. */
+/** The test that renders the page uses the Chromium on PATH, and is skipped without one. */
 class StatusPageTest extends ServerFixture {
   @TempDir private Path directory;
+
+  @Test
+  void reportsTheCurrentLeasesOfATableThatAnotherProcessCommits() throws Exception {
+    TableServer server = startServer(configureServer());
+    long leaseId =
+        openClient(server).createTable(TABLE, DEFINITION).openLease(Duration.ofHours(1)).getId();
+    closeLater(configureClient().setDirectFallback(true).build())
+        .loadTable(TABLE)
+        .releaseLease(leaseId);
+
+    JsonNode table;
+    do {
+      table = fetchStatus(server).at("/tables/0");
+    } while (!table.path("confirmed").asBoolean(true));
+
+    assertThat(table.get("lease_count").asInt()).isZero();
+  }
+
+  @Test
+  void reportsAStorageOutage() throws Exception {
+    AtomicBoolean isUnavailable = new AtomicBoolean();
+    TableServer server =
+        startServer(
+            configureServer()
+                .setObjectStore(
+                    injectFailure(
+                        (method, key) -> isUnavailable.get(),
+                        new StorageException("Connection refused", true))));
+    openClient(server).createTable(TABLE, DEFINITION);
+
+    isUnavailable.set(true);
+    JsonNode status = fetchStatus(server);
+    isUnavailable.set(false);
+
+    assertThat(status.path("storage_reachable").asText()).isEqualTo("false");
+    assertThat(status.at("/tables/0/confirmed").asText()).isEqualTo("false");
+    waitUntil(
+        () -> fetchPath(server, "/status.json").body().contains("\"storage_reachable\":true"));
+  }
 
   @Test
   void showsTablesConflictsAndLeasesAsText() throws Exception {
@@ -83,5 +127,9 @@ class StatusPageTest extends ServerFixture {
     closeLater(process::destroyForcibly);
     assertThat(process.waitFor()).isZero();
     return Files.readString(page);
+  }
+
+  private static JsonNode fetchStatus(TableServer server) throws Exception {
+    return new ObjectMapper().readTree(fetchPath(server, "/status.json").body());
   }
 }

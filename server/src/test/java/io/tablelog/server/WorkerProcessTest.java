@@ -14,9 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerProcessTest {
   @ParameterizedTest
-  @CsvSource({"WRITE, WRITE, a:7400", "READ, WRITE, ''", "WRITE, READ, ''"})
-  void usesServersOnlyWithTokenThatMayWriteEveryTable(
-      Right defaultRight, Right tableRight, String expectedServers) {
+  @CsvSource({"WRITE, WRITE", "READ, WRITE", "WRITE, READ"})
+  void usesServersWhateverTheRightsOfItsToken(Right defaultRight, Right tableRight) {
     AccessPolicy policy =
         AccessPolicy.of(
             List.of(
@@ -35,7 +34,7 @@ class WorkerProcessTest {
         new WorkerProcess(settings, List.of("a:7400"), () -> {}).createBuilder(policy);
 
     assertThat(builder.command()).containsExactly("worker");
-    assertThat(builder.environment().get("TABLELOG_SERVERS")).isEqualTo(expectedServers);
+    assertThat(builder.environment().get("TABLELOG_SERVERS")).isEqualTo("a:7400");
     assertThat(builder.environment().get("TABLELOG_TOKEN")).isEqualTo("secret");
   }
 }

@@ -163,12 +163,41 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
     if (!current.hasRoot()) {
       return completedFuture(false);
     }
-    Set<String> storedKeys = objects.stream().map(ObjectInfo::key).collect(Collectors.toSet());
     return Exports.findRoot(current, context.engine().getParts())
-        .thenApply(
+        .thenCompose(
             root ->
-                root.isPresent() && storedKeys.containsAll(listCurrentKeys(current, root.get())))
-        .thenCompose(isIntact -> isIntact ? completedFuture(false) : withdrawExport(current));
+                root.isPresent() ? isIntact(objects, current, root.get()) : completedFuture(false))
+        .thenCompose(
+            isIntact ->
+                isIntact ? completedFuture(false) : withdrawNewest(current.getIcebergFormat()));
+  }
+
+  private CompletableFuture<Boolean> isIntact(
+      List<ObjectInfo> objects, ExportReference export, ExportRoot root) {
+    Set<String> intactKeys =
+        objects.stream()
+            .filter(
+                object ->
+                    root.getByteCountsOrDefault(object.key(), object.byteCount())
+                        == object.byteCount())
+            .map(ObjectInfo::key)
+            .collect(Collectors.toSet());
+    boolean hasManifests = intactKeys.containsAll(listKeys(export, root));
+    return hasManifests && context.options().fullSweep()
+        ? new DeleteFileCheck(context, export, root).hasAllDeleteFiles()
+        : completedFuture(hasManifests);
+  }
+
+  /**
+   * On a busy table, a damaged export has a successor by the end of the check, with the same
+   * damage.
+   */
+  private CompletableFuture<Boolean> withdrawNewest(int icebergFormat) {
+    return context
+        .engine()
+        .confirmHead()
+        .thenApply(head -> Exports.getExport(head.getHeader().getExportsList(), icebergFormat))
+        .thenCompose(newest -> newest.hasRoot() ? withdrawExport(newest) : completedFuture(false));
   }
 
   private CompletableFuture<Boolean> withdrawExport(ExportReference current) {

@@ -9,6 +9,7 @@ import io.tablelog.core.message.LeaseRestriction;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.StateTransition;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a caller from renewing, releasing or committing files under another caller's lease. */
 final class LeaseAccess {
@@ -29,6 +30,19 @@ final class LeaseAccess {
     checkLease(request, record.getCloseLease().getLeaseId(), state);
     checkLease(request, change.getTransactionLeaseId(), state);
     change.getUploadsList().forEach(upload -> checkLease(request, upload.getLeaseId(), state));
+    checkClosure(request, record.getCloseLease().getLeaseId(), state);
+    checkClosure(request, change.getTransactionLeaseId(), state);
+  }
+
+  /** Closing a lease makes garbage of its files, so the caller must be known to be its holder. */
+  private static void checkClosure(CommitRequest request, long leaseId, StateTransition state) {
+    Lease lease = state.findLease(leaseId);
+    if (lease != null && findPrincipal(lease, request.getLeaseRestriction()) == null) {
+      throw new ServiceException(
+          ServiceException.Code.PERMISSION_DENIED,
+          "leaseId=%d belongs to \"%s\", whose token is unknown; releasing it needs the admin right"
+              .formatted(leaseId, lease.getOwner()));
+    }
   }
 
   private static void checkLease(CommitRequest request, long leaseId, StateTransition state) {
@@ -42,15 +56,17 @@ final class LeaseAccess {
   }
 
   private static boolean isAccessible(Lease lease, LeaseRestriction restriction) {
-    LeaseHolder holder = LeaseHolders.getHolder(lease);
-    if (!holder.getPrincipal().isEmpty() || holder.getTokenFingerprint().isEmpty()) {
-      return holder.getPrincipal().equals(restriction.getPrincipal());
-    }
-    // A lease opened in direct mode names only a token. Once that is rotated away, nothing records
-    // its principal, and the files of a durable lease must still be committed.
-    String principal =
-        restriction.getTokens().getPrincipalsByFingerprintMap().get(holder.getTokenFingerprint());
+    // The files of a durable lease must still be committed after its token is replaced.
+    String principal = findPrincipal(lease, restriction);
     return principal == null ? mayBeDurable(lease) : principal.equals(restriction.getPrincipal());
+  }
+
+  /** A lease that was opened in direct mode names only a token, which may be unknown. */
+  private static @Nullable String findPrincipal(Lease lease, LeaseRestriction restriction) {
+    LeaseHolder holder = LeaseHolders.getHolder(lease);
+    return !holder.getPrincipal().isEmpty() || holder.getTokenFingerprint().isEmpty()
+        ? holder.getPrincipal()
+        : restriction.getTokens().getPrincipalsByFingerprintMap().get(holder.getTokenFingerprint());
   }
 
   private static boolean mayBeDurable(Lease lease) {

@@ -166,6 +166,11 @@ public final class TableEngine implements TableBackend {
     return serveRequest(probe::confirmHead);
   }
 
+  /** Like {@link #confirmHead}, but does not keep an idle table in memory. */
+  public CompletableFuture<TableState> refreshHead() {
+    return trackOperation(probe::confirmHead);
+  }
+
   /**
    * Catches up with the log, and does ahead of time what would delay this engine's first commit:
    * the check of the store, and a search of the batch runs, which caches their indexes.
@@ -379,6 +384,10 @@ public final class TableEngine implements TableBackend {
 
   private <T> CompletableFuture<T> serveRequest(Supplier<CompletableFuture<T>> operation) {
     lastUseNanos = scheduler.getNanoTime();
+    return trackOperation(operation);
+  }
+
+  private <T> CompletableFuture<T> trackOperation(Supplier<CompletableFuture<T>> operation) {
     pendingCount.incrementAndGet();
     return Futures.callOperation(operation)
         .handle(

@@ -5,6 +5,7 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.ExportManifest;
 import io.tablelog.core.format.ExportSegment;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -47,10 +48,20 @@ public final class ExportKeys {
         : OptionalLong.empty();
   }
 
-  /** Returns the prefix of the delete files of {@code vector}. */
-  public static String getDeleteFilePrefix(DeletionVector vector) {
+  /**
+   * Returns the key of the delete file of {@code vector}. That file contains {@code dataLocation},
+   * the location of its data file, which differs in a copy of the table.
+   */
+  public static String getDeleteFileKey(
+      DeletionVector vector, String dataLocation, int icebergFormat) {
     String directory = vector.path().substring(Upload.DATA_PREFIX.length()).replace('/', '-');
-    return DELETES_PREFIX + directory + "/" + vector.offset() + "-";
+    return DELETES_PREFIX
+        + directory
+        + "/"
+        + vector.offset()
+        + "-"
+        + HexFormat.of().toHexDigits(Upload.hashKey(dataLocation))
+        + (icebergFormat >= 3 ? ".puffin" : ".parquet");
   }
 
   /** Returns the key of the Puffin object for a {@code directory} under {@link #DELETES_PREFIX}. */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.IncrementalChangelogScan;
 import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.catalog.Namespace;
@@ -51,12 +54,32 @@ final class IncrementalScanTest extends CatalogFixture {
   }
 
   @Test
-  void refusesAChangelogOnlyIfItStartsAtAnOlderSnapshot() {
+  void refusesEveryChangelog() {
     IncrementalChangelogScan scan = exported.newIncrementalChangelogScan();
 
     assertThatThrownBy(() -> scan.fromSnapshotExclusive(olderVersion).planFiles())
         .hasMessageContaining("is not a parent ancestor");
-    assertThat(scan.planFiles()).isEmpty();
+    for (IncrementalChangelogScan range :
+        List.of(
+            scan,
+            scan.toSnapshot(olderVersion),
+            scan.fromSnapshotInclusive(exported.currentSnapshot().snapshotId()),
+            startLoad(server, TABLE, 3).join().newIncrementalChangelogScan(),
+            startLoad(server, TABLE + ":v2", 2).join().newIncrementalChangelogScan())) {
+      assertThatThrownBy(range::planFiles).hasMessageContaining("not supported in changelog scans");
+    }
+  }
+
+  @Test
+  void keepsTheManifestsOfEverySnapshotThroughCleanup() {
+    table.runCleanup(CLEANUP.withRetention(Duration.ofDays(1)));
+
+    for (Snapshot snapshot : exported.snapshots()) {
+      assertThat(snapshot.allManifests(exported.io()))
+          .allMatch(
+              manifest ->
+                  exported.io().newInputFile(manifest.path()).getLength() == manifest.length());
+    }
   }
 
   private static void checkAppendScans(Table scanned, long olderId) {

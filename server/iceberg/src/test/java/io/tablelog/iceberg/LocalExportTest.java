@@ -33,6 +33,18 @@ final class LocalExportTest extends CatalogFixture {
   }
 
   @Test
+  void returnsALargeCommitOnEveryServerDespiteAcceptedStaleness() {
+    IcebergCatalog otherServer = startServer();
+    loadTable(otherServer);
+    long version = appendFiles(0, 1, 100_001);
+    assertThat(loadTable(server).currentSnapshot().snapshotId()).isEqualTo(version);
+
+    BaseTable loaded = startLoad(otherServer, TABLE, 2, Duration.ofHours(1)).join();
+
+    assertThat(loaded.currentSnapshot().snapshotId()).isEqualTo(version);
+  }
+
+  @Test
   void keepsASnapshotForAnHourAndPinsItForAtMost140Minutes() {
     loadTable(server);
     advanceClock(Duration.ofMinutes(59));

@@ -63,6 +63,18 @@ final class SharedExportTest extends CatalogFixture {
   }
 
   @Test
+  void returnsALargeCommitThatTheOtherFormatHasPublished() {
+    appendFiles(0, 11, 100);
+    loadTable(server);
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    long version = startLoad(server, TABLE, 3).join().currentSnapshot().snapshotId();
+
+    BaseTable loaded = startLoad(server, TABLE, 2, Duration.ofHours(1)).join();
+
+    assertThat(loaded.currentSnapshot().snapshotId()).isEqualTo(version);
+  }
+
+  @Test
   void anotherServerWritesNoManifestAndConvertsNoVectorAgain() {
     appendFiles(0, 30, 100);
     loadTable(server);
@@ -164,7 +176,7 @@ final class SharedExportTest extends CatalogFixture {
       assertThat(planFiles(loadTable(server).newScan())).hasSize(1);
       table.runCleanup(CLEANUP);
     }
-    assertThat(listKeys("export/")).hasSize(3).doesNotContainAnyElementsOf(firstKeys);
+    assertThat(listKeys("export/")).hasSize(4).doesNotContainAnyElementsOf(firstKeys);
     assertThat(loadTable(server).snapshots()).hasSize(1);
   }
 

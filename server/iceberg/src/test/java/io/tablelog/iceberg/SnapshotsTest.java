@@ -1,5 +1,6 @@
 package io.tablelog.iceberg;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,11 +29,56 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.SeekableInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SnapshotsTest extends CatalogFixture {
   @BeforeEach
   void createTable() {
     table = client.createTable(TABLE, DEFINITION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ":v5"})
+  void loadsARetainedVersionWhileOlderOnesExpire(String suffix) {
+    appendFiles(0, 1, 1);
+    loadTable(server);
+    for (long day = 1; day <= 3; day++) {
+      appendFiles(day, day + 1, 1);
+    }
+    writeGate =
+        key -> {
+          writeGate = nextKey -> completedFuture(null);
+          listExportLeases().forEach(lease -> table.releaseLease(lease.id()));
+          assertThat(table.runCleanup(CLEANUP).oldestRetainedVersion()).isEqualTo(5);
+          assertThatThrownBy(() -> startLoad(server, TABLE + ":v9", 2).join())
+              .hasMessageContaining("the retained versions are 5 to 5");
+          return completedFuture(null);
+        };
+
+    BaseTable loaded = startLoad(server, TABLE + suffix, 2).join();
+
+    assertThat(planFiles(loaded.newScan())).isEqualTo(listExpectedFiles());
+    assertThatThrownBy(() -> startLoad(server, TABLE + ":v4", 2).join())
+        .hasMessageContaining("version=4 is not available");
+  }
+
+  @Test
+  void reachesAVersionWithNarrowerPartitionBoundsOnlyByName() {
+    client.dropTable(TABLE);
+    table = client.createTable(TABLE, TableDefinition.parseText("id int, day int", "day"));
+    long narrowVersion = appendFiles(0, 2, 1);
+    table.alterTable(SchemaChange.widenColumn("id", PrimitiveType.BIGINT));
+    assertThat(loadTable(server).snapshot(narrowVersion)).isNotNull();
+
+    long version =
+        table.alterTable(SchemaChange.widenColumn("day", PrimitiveType.BIGINT)).version();
+
+    assertThat(loadTable(server).snapshots())
+        .extracting(Snapshot::snapshotId)
+        .containsExactly(version);
+    assertThat(planFiles(startLoad(server, TABLE + ":v" + narrowVersion, 2).join().newScan()))
+        .isEqualTo(listExpectedFiles());
   }
 
   @Test

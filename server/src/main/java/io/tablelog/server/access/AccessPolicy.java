@@ -2,6 +2,8 @@ package io.tablelog.server.access;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Maps tokens to callers. It holds only the tokens' SHA-256 hashes. Immutable. */
 public final class AccessPolicy {
   /** Treats every request as {@link Caller#ANONYMOUS}. */
-  public static final AccessPolicy OPEN = new AccessPolicy(null);
+  public static final AccessPolicy OPEN =
+      new AccessPolicy(null, TokenPrincipals.getDefaultInstance());
 
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
   private static final JsonMapper MAPPER =
@@ -37,25 +40,35 @@ public final class AccessPolicy {
               DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
               DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .build();
 
   /** One element of the token file. */
   public record Grant(String principal, String tokenSha256, Map<String, Right> rights) {}
 
   private final @Nullable Map<String, Caller> callersByHash;
+  private final TokenPrincipals tokens;
 
-  private AccessPolicy(@Nullable Map<String, Caller> callersByHash) {
+  private AccessPolicy(@Nullable Map<String, Caller> callersByHash, TokenPrincipals tokens) {
+    this.tokens = tokens;
     this.callersByHash = callersByHash;
   }
 
   /** Creates a policy, or throws {@link IllegalArgumentException} if a grant is not valid. */
   public static AccessPolicy of(List<Grant> grants) {
-    TokenPrincipals.Builder principals = TokenPrincipals.newBuilder();
+    return OPEN.replaceGrants(grants);
+  }
+
+  /**
+   * The result keeps the principals of removed tokens, because open leases may name those tokens.
+   */
+  private AccessPolicy replaceGrants(List<Grant> grants) {
+    TokenPrincipals.Builder principals = tokens.toBuilder();
     for (Grant grant : grants) {
       principals.putPrincipalsByFingerprint(
           LeaseHolders.computeFingerprint(grant.tokenSha256()), grant.principal());
     }
-    TokenPrincipals tokens = principals.build();
+    TokenPrincipals nextTokens = principals.build();
     Map<String, Caller> callers = new HashMap<>();
     for (Grant grant : grants) {
       checkArgument(!grant.principal().isBlank(), "A principal is blank");
@@ -66,19 +79,29 @@ public final class AccessPolicy {
       grant.rights().keySet().stream()
           .filter(table -> !table.equals(Caller.ALL_TABLES))
           .forEach(TableNames::validateName);
-      Caller caller = new Caller(grant.principal(), grant.rights(), tokens);
+      Caller caller = new Caller(grant.principal(), grant.rights(), nextTokens);
       checkArgument(
           callers.put(grant.tokenSha256(), caller) == null,
           "The token of principal %s is listed twice",
           grant.principal());
     }
-    return new AccessPolicy(callers);
+    return new AccessPolicy(callers, nextTokens);
   }
 
   /** Reads a JSON array of {@link Grant}s, or throws {@link IllegalArgumentException}. */
   public static AccessPolicy readFile(Path file) {
+    return OPEN.reloadFile(file);
+  }
+
+  /** Returns the successor of this policy with the grants in {@code file}. */
+  AccessPolicy reloadFile(Path file) {
     try {
-      return of(List.of(MAPPER.readValue(file.toFile(), Grant[].class)));
+      Grant[] grants = MAPPER.readValue(file.toFile(), Grant[].class);
+      checkArgument(grants != null, "Expected a JSON array, but found null");
+      return replaceGrants(List.of(grants));
+    } catch (IllegalArgumentException invalid) {
+      throw new IllegalArgumentException(
+          "The token file %s is not valid. %s".formatted(file, invalid.getMessage()), invalid);
     } catch (JsonProcessingException malformed) {
       // The parser's message quotes the file, which may hold a token by mistake.
       throw new IllegalArgumentException(

@@ -7,6 +7,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 
@@ -20,9 +26,13 @@ public record TlsFiles(Path certificateChain, Path privateKey) {
   public SSLContext createSslContext() {
     try (InputStream chain = Files.newInputStream(certificateChain);
         InputStream key = Files.newInputStream(privateKey)) {
+      X509Certificate[] certificates = CertificateUtils.getX509Certificates(chain);
+      PrivateKey parsedKey = CertificateUtils.getPrivateKey(key);
+      if (certificates.length == 0 || !isKeyPair(parsedKey, certificates[0].getPublicKey())) {
+        throw new InvalidKeyException("The key does not match the chain's first certificate");
+      }
       AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
-      keyManager.updateIdentityCredentials(
-          CertificateUtils.getX509Certificates(chain), CertificateUtils.getPrivateKey(key));
+      keyManager.updateIdentityCredentials(certificates, parsedKey);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(new KeyManager[] {keyManager}, null, null);
       return context;
@@ -31,6 +41,25 @@ public record TlsFiles(Path certificateChain, Path privateKey) {
           "Cannot load the TLS certificate chain %s and the PKCS #8 key %s: %s"
               .formatted(certificateChain, privateKey, failure),
           failure);
+    }
+  }
+
+  private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    String algorithm = privateKey.getAlgorithm();
+    // The algorithm of an RSA key's certificate may be RSASSA-PSS.
+    if (!publicKey.getAlgorithm().startsWith(algorithm)) {
+      return false;
+    }
+    Signature signature =
+        Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+    signature.initSign(privateKey);
+    byte[] signed = signature.sign();
+    signature.initVerify(publicKey);
+    try {
+      return signature.verify(signed);
+    } catch (SignatureException otherKeySize) {
+      return false;
     }
   }
 }

@@ -25,7 +25,7 @@ public final class TokenFile {
   /** Reads the file again. If it is not valid, the previous policy stays. */
   public synchronized void reloadPolicy() {
     try {
-      policy = AccessPolicy.readFile(file);
+      policy = policy.reloadFile(file);
       lastError = "";
     } catch (IllegalArgumentException invalid) {
       String error = String.valueOf(invalid.getMessage());

@@ -10,6 +10,7 @@ import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.unit.Units;
 import io.tablelog.iceberg.IcebergCatalog;
@@ -268,7 +269,14 @@ public final class IcebergEndpoint {
   private CompletableFuture<Optional<Map<String, Object>>> findIdentifier(
       String name, Caller caller) {
     Map<String, Object> identifier = Map.of("namespace", List.of(NAMESPACE), "name", name);
-    return isReadable(name, caller)
+    // A damaged table is listed, and only its own requests fail.
+    return Futures.recoverFailure(
+            isReadable(name, caller),
+            ServiceException.class,
+            failure ->
+                failure.getCode() == ServiceException.Code.INTERNAL
+                    ? completedFuture(true)
+                    : CompletableFuture.failedFuture(failure))
         .thenApply(exists -> exists ? Optional.of(identifier) : Optional.empty());
   }
 

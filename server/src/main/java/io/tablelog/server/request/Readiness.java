@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Readiness {
   /** No table can have this name. */
-  private static final String PROBE_KEY = "readiness.probe";
+  public static final String PROBE_KEY = "readiness.probe";
 
   private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
 

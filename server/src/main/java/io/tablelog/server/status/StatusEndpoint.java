@@ -1,11 +1,14 @@
 package io.tablelog.server.status;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.state.TableState;
@@ -14,26 +17,36 @@ import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
 import io.tablelog.server.metrics.ServerMetrics;
 import io.tablelog.server.metrics.TableStatistics;
+import io.tablelog.server.request.Readiness;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reports what is in this server's memory. It reads no storage, so it works during an outage. */
+/**
+ * Reports what is in this server's memory. The status waits briefly for storage, and marks what it
+ * could not confirm. Metrics read no storage.
+ */
 public final class StatusEndpoint implements HttpEndpoint {
   private static final int MAX_LISTED_LEASE_COUNT = 20;
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
   /** The body of {@code /status.json}. */
-  public record ServerStatus(String address, List<String> members, List<TableStatus> tables) {}
+  public record ServerStatus(
+      String address, List<String> members, boolean storageReachable, List<TableStatus> tables) {}
 
   /**
    * One loaded table.
    *
+   * @param confirmed whether the figures include every commit from before the request
    * @param committer the server that wrote the last log object, or empty for a direct writer
    * @param checkpointLag the log objects after the newest checkpoint
    * @param cleanupLagSeconds null unless this server cleans the table
@@ -41,6 +54,7 @@ public final class StatusEndpoint implements HttpEndpoint {
    */
   public record TableStatus(
       String name,
+      boolean confirmed,
       long version,
       long fileCount,
       String committer,
@@ -105,23 +119,29 @@ public final class StatusEndpoint implements HttpEndpoint {
   @Override
   public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
     try {
-      return CompletableFuture.completedFuture(createResponse(request));
+      return createResponse(request);
     } catch (IOException failure) {
       return CompletableFuture.failedFuture(failure);
     }
   }
 
-  private HttpResponse createResponse(HttpRequest request) throws IOException {
+  private CompletableFuture<HttpResponse> createResponse(HttpRequest request) throws IOException {
     if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
-      return HttpResponse.ofError(
-          405, "UnsupportedOperationException", "Only GET and HEAD are supported");
+      return completedFuture(
+          HttpResponse.ofError(
+              405, "UnsupportedOperationException", "Only GET and HEAD are supported"));
     }
+    return request.path().equals("/status.json")
+        ? describeServer(request.caller()).thenApply(status -> HttpResponse.ofJson(200, status))
+        : completedFuture(createLocalResponse(request));
+  }
+
+  private HttpResponse createLocalResponse(HttpRequest request) throws IOException {
     Caller caller = request.caller();
     return switch (request.path()) {
       case "/" -> readResource("index.html", "text/html");
       case "/status.js" -> readResource("status.js", "text/javascript");
       case "/status.css" -> readResource("status.css", "text/css");
-      case "/status.json" -> HttpResponse.ofJson(200, describeServer(caller));
       case "/metrics" ->
           new HttpResponse(
               200,
@@ -138,21 +158,47 @@ public final class StatusEndpoint implements HttpEndpoint {
         Resources.toByteArray(Resources.getResource(StatusEndpoint.class, name)));
   }
 
-  private ServerStatus describeServer(Caller caller) {
+  private CompletableFuture<ServerStatus> describeServer(Caller caller) {
     Map<String, Double> cleanupLags = cleanupLagSeconds.get();
-    return new ServerStatus(
-        address,
-        members,
-        listStates().entrySet().stream()
-            .filter(table -> caller.hasRight(table.getKey(), Right.READ))
-            .map(
-                table ->
-                    describeTable(
-                        table.getKey(), table.getValue(), cleanupLags.get(table.getKey())))
-            .toList());
+    CompletableFuture<Boolean> reachesStorage =
+        succeedsInTime(pool.getStore().getObject(Readiness.PROBE_KEY));
+    List<CompletableFuture<Optional<TableStatus>>> tables =
+        pool.listEngines().stream()
+            .filter(
+                engine ->
+                    engine.findState().isPresent() && caller.hasRight(engine.getName(), Right.READ))
+            .sorted(Comparator.comparing(TableEngine::getName))
+            .map(engine -> confirmTable(engine, cleanupLags.get(engine.getName())))
+            .toList();
+    return reachesStorage.thenCombine(
+        Futures.collectResults(tables),
+        (isReachable, statuses) ->
+            new ServerStatus(
+                address,
+                members,
+                isReachable,
+                statuses.stream().flatMap(Optional::stream).toList()));
   }
 
-  private TableStatus describeTable(String name, TableState state, @Nullable Double cleanupLag) {
+  private CompletableFuture<Optional<TableStatus>> confirmTable(
+      TableEngine engine, @Nullable Double cleanupLag) {
+    return succeedsInTime(engine.refreshHead())
+        .thenApply(
+            isConfirmed ->
+                engine
+                    .findState()
+                    .filter(state -> state.getHeader().hasDefinition())
+                    .map(state -> describeTable(engine.getName(), isConfirmed, state, cleanupLag)));
+  }
+
+  private static CompletableFuture<Boolean> succeedsInTime(CompletableFuture<?> operation) {
+    return operation
+        .handle((result, failure) -> failure == null)
+        .completeOnTimeout(false, CONFIRMATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private TableStatus describeTable(
+      String name, boolean isConfirmed, TableState state, @Nullable Double cleanupLag) {
     List<LeaseStatus> leases =
         state.getLeases().values().stream()
             .sorted(Comparator.comparingLong(Lease::getRenewedSequence))
@@ -169,6 +215,7 @@ public final class StatusEndpoint implements HttpEndpoint {
     TableHeader header = state.getHeader();
     return new TableStatus(
         name,
+        isConfirmed,
         state.getVersion(),
         header.getFileCount(),
         state.position().writerAddress(),

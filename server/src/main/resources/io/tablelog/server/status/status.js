@@ -13,12 +13,12 @@ const createNumberColumn = (title, getNumber, maximumFractionDigits = 0) => ({
 });
 
 const TABLE_COLUMNS = [
-  createTextColumn("Table", (table) => table.name),
+  createTextColumn("Table", (table) => (table.confirmed ? table.name : `${table.name} (unconfirmed)`)),
   createTextColumn("Committer", (table) => table.committer || "direct writer"),
   createNumberColumn("Version", (table) => table.version),
   createNumberColumn("Oldest retained", (table) => table.oldest_retained_version),
   createNumberColumn("Files", (table) => table.file_count),
-  createNumberColumn("Commits/s", (table) => table.commits.commits_per_second, 1),
+  createNumberColumn("Commits/s on this server", (table) => table.commits.commits_per_second, 1),
   createNumberColumn("p50 ms", (table) => table.commits.commit_p50_ms || null, 1),
   createNumberColumn("p99 ms", (table) => table.commits.commit_p99_ms || null, 1),
   createNumberColumn("Leases", (table) => table.lease_count),
@@ -40,7 +40,7 @@ const LEASE_COLUMNS = [
   createTextColumn("Owner", (lease) => lease.owner),
   createTextColumn("Renewed (UTC)", (lease) => formatTime(lease.renewed_timestamp_ms)),
   createNumberColumn("Pinned version", (lease) => lease.pinned_version),
-  createTextColumn("State", (lease) => (lease.marked ? "expiring" : "open")),
+  createTextColumn("State", (lease) => (lease.marked ? "expiring" : "open") + (lease.confirmed ? "" : " (unconfirmed)")),
 ];
 
 // Owners, writer ids and messages come from clients, so cells are set as text and never as HTML.
@@ -60,7 +60,7 @@ function renderTable(containerId, columns, rows) {
 }
 
 function renderStatus(status) {
-  const collectRows = (getRows) => status.tables.flatMap((table) => getRows(table).map((row) => ({ ...row, table: table.name })));
+  const collectRows = (getRows) => status.tables.flatMap((table) => getRows(table).map((row) => ({ ...row, table: table.name, confirmed: table.confirmed })));
   const refusals = collectRows((table) => table.commits.refusals).sort((left, right) => right.timestamp_ms - left.timestamp_ms);
   const leases = collectRows((table) => table.leases).sort((left, right) => left.renewed_timestamp_ms - right.renewed_timestamp_ms);
   document.getElementById("address").textContent = status.address;
@@ -79,8 +79,10 @@ async function refreshStatus() {
     if (!response.ok) {
       throw new Error(`HTTP status ${response.status}`);
     }
-    renderStatus(await response.json());
-    error.hidden = true;
+    const status = await response.json();
+    renderStatus(status);
+    error.textContent = "This server's storage requests fail or time out. The figures are the last that it has read.";
+    error.hidden = status.storage_reachable;
   } catch (failure) {
     error.textContent = `The figures are out of date: ${failure.message}`;
     error.hidden = false;

@@ -70,6 +70,11 @@ final class ExportBuilder {
     return finishExport(rewriter.writeAll(), List.of(), ExportSegment.getDefaultInstance());
   }
 
+  /** Writes every manifest of a table whose later snapshots must allow changelogs. */
+  Export exportStandalone() {
+    return finishExport(rewriter.writeAll(), List.of(), ExportSegment.getDefaultInstance(), false);
+  }
+
   /**
    * Rewrites the segments of {@code other}, an export of any version, that differ from this
    * version. The result has no recent files.
@@ -126,10 +131,19 @@ final class ExportBuilder {
 
   private Export finishExport(
       List<ExportSegment> segments, List<DataFile> recentFiles, ExportSegment reusableManifests) {
+    return finishExport(segments, recentFiles, reusableManifests, true);
+  }
+
+  private Export finishExport(
+      List<ExportSegment> segments,
+      List<DataFile> recentFiles,
+      ExportSegment reusableManifests,
+      boolean refusesChangelogs) {
     ExportSegment recentManifests = recentWriter.writeSegment(recentFiles, reusableManifests);
     List<ExportSegment> allManifests = new ArrayList<>(segments);
     allManifests.add(recentManifests);
-    ExportSnapshot snapshot = SnapshotHistory.writeSnapshot(header, layout, allManifests, output);
+    ExportSnapshot snapshot =
+        SnapshotHistory.writeSnapshot(header, layout, allManifests, refusesChangelogs, output);
     SnapshotHistory nextHistory = history.addSnapshot(snapshot, layout, table::readTimestampMs);
     Export export = new Export(layout, segments, recentFiles, recentManifests, nextHistory);
     checkState(

@@ -133,6 +133,9 @@ final class ExportPublisher {
 
   private List<Export> exportVersions(
       Optional<Export> previous, TableState head, ExportFiles output) {
+    if (previous.isEmpty()) {
+      table.invalidateDeleteFiles();
+    }
     long firstVersion = VersionSteps.selectFirstVersion(head.getHeader());
     Export first =
         previous.orElseGet(

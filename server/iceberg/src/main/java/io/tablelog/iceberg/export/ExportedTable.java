@@ -78,6 +78,11 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
     return new ExportFiles(getEngine().getStore(), keyPrefix, resources.scheduler());
   }
 
+  /** Makes the next export check each delete file in the store. */
+  void invalidateDeleteFiles() {
+    resources.vectors().invalidateTable(getEngine().getStore());
+  }
+
   long getNanoTime() {
     return resources.scheduler().getNanoTime();
   }

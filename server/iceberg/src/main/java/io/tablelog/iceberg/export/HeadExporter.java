@@ -101,7 +101,11 @@ final class HeadExporter {
     ExportFiles output = lease.createOutput();
     Export export = applyEntries(base, previous, entries.subList(0, smallCount), output);
     long retainedVersion = head.getHeader().getRetention().getVersion();
-    SnapshotHistory history = export.history().retainVersions(retainedVersion, Long.MAX_VALUE);
+    SnapshotHistory history =
+        export
+            .history()
+            .retainVersions(retainedVersion, Long.MAX_VALUE)
+            .retainPartitionTypes(export.layout());
     LoadResponse response =
         new MetadataEncoder(export.layout(), head.getHeader(), history).writeReadOnlyTable(output);
     CompletableFuture<?> previousWrites =

@@ -2,8 +2,10 @@ package io.tablelog.iceberg.export;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.ExportRoot;
+import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
@@ -13,13 +15,18 @@ import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Keeps the base export in the store and publishes it in the log, for all servers. */
 final class SharedRegistry implements ExportRegistry {
-  private record StoredExport(Export export, Map<String, Long> historyKeys) {}
+  /** Grows with each change of the encoding that corrects a reader's result. */
+  private static final int REVISION = 1;
+
+  private record StoredExport(
+      Export export, Map<String, Long> historyKeys, Map<String, Long> byteCounts, int revision) {}
 
   private final ExportedTable table;
 
@@ -41,9 +48,17 @@ final class SharedRegistry implements ExportRegistry {
     return findStoredExport(head).map(StoredExport::export);
   }
 
+  /**
+   * Only the preferred publisher replaces an older revision, so that two releases never alternate.
+   */
   @Override
   public boolean isExpiring(TableState head) {
-    return false;
+    return isPreferredPublisher(head)
+        && exportsByRoot
+            .asMap()
+            .getOrDefault(getReference(head).getRoot(), Optional.empty())
+            .filter(stored -> stored.revision() < REVISION)
+            .isPresent();
   }
 
   @Override
@@ -57,11 +72,18 @@ final class SharedRegistry implements ExportRegistry {
     long generation = getGeneration(head) + 1;
     ExportFiles output =
         table.createOutput(ExportKeys.getGenerationPrefix(table.icebergFormat(), generation));
-    Optional<StoredExport> previous = findStoredExport(head);
-    StoredExport next =
-        collectHistoryKeys(
-            previous.map(StoredExport::historyKeys).orElse(Map.of()),
-            update.exportVersions(previous.map(StoredExport::export), head, output));
+    Optional<StoredExport> previous = findStoredExport(head).filter(stored -> !isExpiring(head));
+    List<Export> exports = update.exportVersions(previous.map(StoredExport::export), head, output);
+    Export newest = exports.get(exports.size() - 1);
+    Map<String, Long> historyKeys =
+        collectHistoryKeys(previous.map(StoredExport::historyKeys).orElse(Map.of()), exports);
+    Map<String, Long> byteCounts = new HashMap<>(output.getByteCounts());
+    previous.map(StoredExport::byteCounts).ifPresent(byteCounts::putAll);
+    byteCounts
+        .keySet()
+        .retainAll(Sets.union(historyKeys.keySet(), new HashSet<>(newest.listKeys())));
+    int revision = Math.min(REVISION, previous.map(StoredExport::revision).orElse(REVISION));
+    StoredExport next = new StoredExport(newest, historyKeys, byteCounts, revision);
     PartReference root = writeRoot(next, output);
     output.awaitWrites().join();
     exportsByRoot.put(root, Optional.of(next));
@@ -98,7 +120,9 @@ final class SharedRegistry implements ExportRegistry {
                         table.createLayout(root.getDefinition()),
                         root.getSegmentsList(),
                         new SnapshotHistory(root.getSnapshotsList(), root.getSchemasMap())),
-                    root.getHistoryKeysMap()));
+                    root.getHistoryKeysMap(),
+                    root.getByteCountsMap(),
+                    root.getRevision()));
   }
 
   private static PartReference writeRoot(StoredExport stored, ExportFiles output) {
@@ -111,6 +135,8 @@ final class SharedRegistry implements ExportRegistry {
             .addAllSnapshots(export.history().snapshots())
             .putAllSchemas(export.history().schemas())
             .putAllHistoryKeys(stored.historyKeys())
+            .putAllByteCounts(stored.byteCounts())
+            .setRevision(stored.revision())
             .build()
             .toByteArray();
     return PartReference.newBuilder()
@@ -120,16 +146,20 @@ final class SharedRegistry implements ExportRegistry {
         .build();
   }
 
-  /** Returns the last of {@code exports}, with the objects that only its older snapshots use. */
-  private static StoredExport collectHistoryKeys(
+  /** Returns the {@code history_keys} of the last of {@code exports}. */
+  private static Map<String, Long> collectHistoryKeys(
       Map<String, Long> previousKeys, List<Export> exports) {
     Map<String, Long> lastVersions = new HashMap<>(previousKeys);
     exports.forEach(
         export -> export.listKeys().forEach(key -> lastVersions.put(key, export.getVersion())));
     Export newest = exports.get(exports.size() - 1);
     newest.listKeys().forEach(lastVersions::remove);
+    newest.history().snapshots().stream()
+        .filter(ExportSnapshot::hasEmptyManifestKey)
+        .forEach(
+            snapshot -> lastVersions.put(snapshot.getEmptyManifestKey(), snapshot.getVersion()));
     long oldestVersion = newest.history().snapshots().get(0).getVersion();
     lastVersions.values().removeIf(version -> version < oldestVersion);
-    return new StoredExport(newest, lastVersions);
+    return lastVersions;
   }
 }

@@ -29,9 +29,11 @@ public final class StandaloneExport {
         "Cleanup could delete the exported data files of table %s; first set its property retention=%sd",
         table.name(),
         MIN_RETENTION.toDays());
+    table.invalidateDeleteFiles();
     ExportFiles output = table.createOutput(PREFIX + "metadata/");
     Export export =
-        new ExportBuilder(table, header.getVersion(), SnapshotHistory.EMPTY, output).exportAll();
+        new ExportBuilder(table, header.getVersion(), SnapshotHistory.EMPTY, output)
+            .exportStandalone();
     LoadResponse response =
         new MetadataEncoder(export.layout(), header, export.history())
             .writeWritableTable(PREFIX, output);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Answers the loads of one table in one Iceberg format. Thread-safe. */
 public final class TableExporter {
@@ -25,11 +27,14 @@ public final class TableExporter {
 
   private static final int MAX_CACHED_VERSION_COUNT = 64;
 
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
   private record Load(long minimumVersion, Duration maxStaleness, RequestContext context) {}
 
   private record LeasedVersion(long leaseId, long generation, long version) {}
 
   private final ExportedTable table;
+  private final boolean isShared;
   private final Scheduler scheduler;
   private final HeadExporter heads;
   private final ExportPublisher publisher;
@@ -38,6 +43,7 @@ public final class TableExporter {
   /** {@code isShared} requires a table of format version 2. */
   public TableExporter(ExportedTable table, boolean isShared) {
     this.table = table;
+    this.isShared = isShared;
     this.scheduler = table.resources().scheduler();
     ExportRegistry registry = isShared ? new SharedRegistry(table) : new LocalRegistry(table);
     this.heads = new HeadExporter(table, registry);
@@ -62,27 +68,67 @@ public final class TableExporter {
    */
   public CompletableFuture<LoadResponse> loadHead(
       TableState head, Duration maxStaleness, RequestContext context) {
-    Load load = new Load(head.getVersion(), maxStaleness, context);
-    // A purge may expire the base export's version while this load builds on it.
-    return Futures.recoverFailure(
-            awaitExport(head, load),
-            ServiceException.class,
-            failure ->
-                failure.getCode() == ServiceException.Code.VERSION_UNAVAILABLE
-                    ? retryAtHead(load)
-                    : CompletableFuture.failedFuture(failure))
+    // Without a shared export, another server may already have returned the large commit.
+    Load load = new Load(head.getVersion(), isShared ? maxStaleness : Duration.ZERO, context);
+    return retryAfterExpiry(head, state -> awaitExport(state, load), Long.MAX_VALUE, 1)
         .thenCompose(ServedExport::response);
   }
 
   /** Returns a table whose only snapshot is {@code version}, of the incarnation in {@code head}. */
   public CompletableFuture<LoadResponse> loadVersion(
       TableState head, long version, RequestContext context) {
-    return awaitExport(head, new Load(0, Duration.ZERO, context))
-        .thenCompose(
-            served ->
-                responsesByVersion.get(
-                    new LeasedVersion(served.lease().id(), served.generation(), version),
-                    key -> exportVersion(served, version)));
+    return retryAfterExpiry(
+        head,
+        state ->
+            awaitExport(state, new Load(0, Duration.ZERO, context))
+                .thenCompose(
+                    served ->
+                        responsesByVersion.get(
+                            new LeasedVersion(served.lease().id(), served.generation(), version),
+                            key -> exportVersion(served, version))),
+        version,
+        1);
+  }
+
+  /**
+   * A purge may expire a version that {@code attempt} builds on, while {@code version} is retained.
+   */
+  private <T> CompletableFuture<T> retryAfterExpiry(
+      TableState head,
+      Function<TableState, CompletableFuture<T>> attempt,
+      long version,
+      int attemptNumber) {
+    return Futures.recoverFailure(
+        attempt.apply(head),
+        ServiceException.class,
+        failure -> {
+          if (failure.getCode() != ServiceException.Code.VERSION_UNAVAILABLE) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          return table
+              .getEngine()
+              .confirmHead()
+              .thenCompose(
+                  nextHead -> {
+                    checkRetry(nextHead.getHeader(), version, attemptNumber);
+                    return retryAfterExpiry(nextHead, attempt, version, attemptNumber + 1);
+                  });
+        });
+  }
+
+  private static void checkRetry(TableHeader head, long version, int attemptCount) {
+    long oldestVersion = Math.max(head.getIncarnation(), head.getRetention().getVersion());
+    if (version < oldestVersion) {
+      throw new ServiceException(
+          ServiceException.Code.VERSION_UNAVAILABLE,
+          "version=%d is not available; it expired during the load".formatted(version));
+    }
+    if (attemptCount == MAX_ATTEMPT_COUNT) {
+      throw new ServiceException(
+          ServiceException.Code.OVERLOADED,
+          "Older versions expired during each of %d export attempts; load the table again"
+              .formatted(attemptCount));
+    }
   }
 
   private CompletableFuture<ServedExport> awaitExport(TableState head, Load load) {
@@ -93,15 +139,18 @@ public final class TableExporter {
         .exportHead(head)
         .thenCompose(
             served ->
-                served.isPresent() && isRecentEnough(served.get(), load)
+                served.isPresent() && isRecentEnough(served.get(), head, load)
                     ? completedFuture(served.get())
                     : awaitPublication(served, head).thenCompose(unused -> retryAtHead(load)));
   }
 
-  private boolean isRecentEnough(ServedExport served, Load load) {
+  /** Staleness ends with a publication in either Iceberg format, which a load may have returned. */
+  private boolean isRecentEnough(ServedExport served, TableState head, Load load) {
     Instant cutoff = scheduler.getWallTime().minus(load.maxStaleness());
     return served.export().getVersion() >= load.minimumVersion()
         || (!load.maxStaleness().isZero()
+            && head.getHeader().getExportsList().stream()
+                .allMatch(published -> published.getVersion() <= served.export().getVersion())
             && served
                 .largeCommit()
                 .filter(commit -> commit.commitTime().isAfter(cutoff))

@@ -4,8 +4,10 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 
@@ -15,6 +17,7 @@ public final class ExportFiles {
 
   private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_COUNT);
   private final Queue<CompletableFuture<Void>> writes = new ConcurrentLinkedQueue<>();
+  private final Map<String, Long> byteCounts = new ConcurrentHashMap<>();
   private final ObjectStore store;
   private final String keyPrefix;
   private final Scheduler scheduler;
@@ -28,6 +31,7 @@ public final class ExportFiles {
   /** Starts a write, and returns its new key. Blocks while too many writes are pending. */
   public String startWrite(String suffix, byte[] bytes) {
     String key = keyPrefix + scheduler.createUniqueId() + suffix;
+    byteCounts.put(key, (long) bytes.length);
     writePermits.acquireUninterruptibly();
     writes.add(
         Futures.callOperation(() -> store.putObject(key, bytes))
@@ -38,5 +42,10 @@ public final class ExportFiles {
   /** Returns a future that completes when all writes that have started are stored. */
   public CompletableFuture<?> awaitWrites() {
     return Futures.collectResults(List.copyOf(writes));
+  }
+
+  /** Returns the size of each object whose write has started, by key. */
+  public Map<String, Long> getByteCounts() {
+    return Map.copyOf(byteCounts);
   }
 }

@@ -6,7 +6,6 @@ import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
-import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
@@ -17,12 +16,10 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectStore;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.apache.iceberg.DataFiles;
@@ -34,9 +31,6 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.MappedFields;
-import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -115,8 +109,7 @@ public final class IcebergLayout {
     // Readers find the columns of imported files, which have no field ids, by this mapping.
     properties.put(
         TableProperties.DEFAULT_NAME_MAPPING,
-        NameMappingParser.toJson(
-            NameMapping.of(mapFields(ROOT_ID, definition.getSchema().getFields()))));
+        NameMappingParser.toJson(new NameMapper(definition, schema).createMapping(hasImports)));
     // If the export is registered in another catalog, that one must not delete data files.
     properties.put(TableProperties.GC_ENABLED, "false");
     // Spark's vectorized reader takes an imported file's milliseconds for microseconds.
@@ -204,7 +197,10 @@ public final class IcebergLayout {
       }
       boolean isFloatingPoint =
           field.type() == PrimitiveType.FLOAT || field.type() == PrimitiveType.DOUBLE;
-      if (isFloatingPoint && column.nanCount() >= 0) {
+      // Iceberg's readers skip a file of only NaN for every comparison, even for "greater than".
+      if (isFloatingPoint
+          && column.nanCount() >= 0
+          && column.nanCount() < file.getPhysicalRowCount()) {
         nanCounts.put(field.id(), column.nanCount());
       }
       // Iceberg's readers prune by bounds alone, which exclude NaN, although NaN sorts last.
@@ -257,30 +253,6 @@ public final class IcebergLayout {
       case BINARY -> ByteBuffer.wrap((byte[]) value.toObject(field.type()));
       case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, STRING -> value.toObject(field.type());
     };
-  }
-
-  private MappedFields mapFields(int parentId, List<Field> fields) {
-    List<MappedField> mapped = new ArrayList<>();
-    for (Field field : fields) {
-      List<String> names = definition.getImportedSpellings(field.id());
-      List<Field> children = field.type().getChildren();
-      mapped.add(
-          children.isEmpty()
-              ? MappedField.of(field.id(), names)
-              : MappedField.of(field.id(), names, mapFields(field.id(), children)));
-    }
-    // pyiceberg refuses a file with a column that the mapping lacks, so dropped ones stay in it.
-    Map<Integer, List<String>> droppedNames = new TreeMap<>();
-    for (RetiredNameProto retired : definition.toProto().getRetiredNamesList()) {
-      if (retired.getParentFieldId() == parentId
-          && schema.findField(retired.getFieldId()) == null) {
-        droppedNames
-            .computeIfAbsent(retired.getFieldId(), id -> new ArrayList<>())
-            .add(retired.getName());
-      }
-    }
-    droppedNames.forEach((fieldId, names) -> mapped.add(MappedField.of(fieldId, names)));
-    return MappedFields.of(mapped);
   }
 
   private static List<Types.NestedField> convertFields(List<Field> fields) {

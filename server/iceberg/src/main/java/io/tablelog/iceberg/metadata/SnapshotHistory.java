@@ -16,11 +16,14 @@ import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.state.ExportKeys;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 
 /**
  * The newest exported versions of a table. Immutable.
@@ -34,14 +37,32 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
   /** Every load returns all snapshots, at about 450 bytes each. */
   public static final int MAX_SNAPSHOT_COUNT = 32;
 
-  /** Writes the manifest list of {@code segments}, and describes them as a snapshot. */
+  /**
+   * Writes the manifest list of {@code segments}, and describes them as a snapshot.
+   *
+   * @param refusesChangelogs whether to list a delete manifest even if it is empty. Iceberg then
+   *     refuses a changelog, which would have no row, because no file is marked as added.
+   */
   public static ExportSnapshot writeSnapshot(
-      TableHeader header, IcebergLayout layout, List<ExportSegment> segments, ExportFiles output) {
-    List<ExportManifest> all = ExportKeys.listManifests(segments);
+      TableHeader header,
+      IcebergLayout layout,
+      List<ExportSegment> segments,
+      boolean refusesChangelogs,
+      ExportFiles output) {
+    ExportSnapshot.Builder snapshot = ExportSnapshot.newBuilder();
+    List<ExportManifest> all = new ArrayList<>(ExportKeys.listManifests(segments));
+    if (refusesChangelogs && segments.stream().noneMatch(ExportSegment::hasDeletes)) {
+      ExportManifest empty =
+          new ManifestEncoder(layout, header.getVersion(), output)
+              .writeDeleteFiles(List.of(), List.of())
+              .build();
+      all.add(empty);
+      snapshot.setEmptyManifestKey(empty.getKey());
+    }
     List<ExportManifest> data = Lists.transform(segments, ExportSegment::getData);
     List<ExportManifest> deletes = Lists.transform(segments, ExportSegment::getDeletes);
     byte[] list = ManifestLists.encodeList(all, header.getVersion(), layout.getFormat());
-    return ExportSnapshot.newBuilder()
+    return snapshot
         .setVersion(header.getVersion())
         .setTimestampMs(header.getVersionTimestampMs())
         .setNextRowId(header.getNextRowId())
@@ -97,6 +118,30 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
     Map<Integer, String> usedSchemas = new TreeMap<>(schemas);
     usedSchemas.keySet().retainAll(Lists.transform(retained, ExportSnapshot::getSchemaId));
     return new SnapshotHistory(retained, usedSchemas);
+  }
+
+  /**
+   * Returns the snapshots whose partition bounds have the encodings of {@code layout}. pyiceberg
+   * decodes the bounds of every listed snapshot by the current types.
+   */
+  public SnapshotHistory retainPartitionTypes(IcebergLayout layout) {
+    Map<Integer, Boolean> matchesBySchemaId = new HashMap<>();
+    matchesBySchemaId.put(getCurrent().getSchemaId(), true);
+    ExportSnapshot oldest =
+        snapshots.stream()
+            .filter(
+                snapshot ->
+                    matchesBySchemaId.computeIfAbsent(
+                        snapshot.getSchemaId(),
+                        id -> hasPartitionTypes(SchemaParser.fromJson(schemas.get(id)), layout)))
+            .findFirst()
+            .orElseThrow();
+    return retainVersions(oldest.getVersion(), Long.MAX_VALUE);
+  }
+
+  private static boolean hasPartitionTypes(Schema schema, IcebergLayout layout) {
+    return layout.getDefinition().getPartitionFieldIds().stream()
+        .allMatch(id -> schema.findType(id).typeId() == layout.getSchema().findType(id).typeId());
   }
 
   private static long sumValues(

@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
-import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
@@ -18,8 +17,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,9 +51,16 @@ public final class VectorConverter {
   /** Fewer concurrent requests for sizes take no longer than reading a manifest. */
   private static final int MIN_PREFETCHED_COUNT = 32;
 
+  /** Bounds how long a plan names a delete file that the store has lost. */
+  private static final Duration MAX_CACHE_AGE = Duration.ofHours(1);
+
   /** The size of each delete file that is stored or being converted, by location. */
   private final AsyncCache<String, Long> byteCounts =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_COUNT).buildAsync();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_CACHED_COUNT)
+          .expireAfterWrite(MAX_CACHE_AGE)
+          .buildAsync();
 
   /** It is fair, so a load's few vectors do not wait for all those of a large commit. */
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_COUNT, true);
@@ -106,6 +113,12 @@ public final class VectorConverter {
     }
   }
 
+  /** Discards the cached sizes of one table's delete files. */
+  public void invalidateTable(ObjectStore tableStore) {
+    String prefix = tableStore.getLocation(ExportKeys.DELETES_PREFIX);
+    byteCounts.asMap().keySet().removeIf(location -> location.startsWith(prefix));
+  }
+
   private void cacheByteCounts(StoredObject manifest) {
     try (var entries =
         new DataFileStream<GenericRecord>(
@@ -144,8 +157,26 @@ public final class VectorConverter {
         .thenCompose(
             stored ->
                 stored.isPresent()
-                    ? completedFuture(stored.get().byteCount())
+                    ? repairIfTruncated(key, stored.get().byteCount(), file, layout)
                     : encodeFile(file, layout).thenCompose(bytes -> createFile(store, key, bytes)));
+  }
+
+  private CompletableFuture<Long> repairIfTruncated(
+      String key, long byteCount, DataFile file, IcebergLayout layout) {
+    ObjectStore store = layout.getStore();
+    byte[] magic = (layout.hasDeletionVectors() ? "PFA1" : "PAR1").getBytes(UTF_8);
+    CompletableFuture<byte[]> lastBytes =
+        byteCount <= magic.length
+            ? completedFuture(new byte[0])
+            : store.getRange(key, byteCount - magic.length, magic.length);
+    return lastBytes.thenCompose(
+        stored ->
+            Arrays.equals(stored, magic)
+                ? completedFuture(byteCount)
+                : encodeFile(file, layout)
+                    .thenCompose(
+                        bytes ->
+                            store.putObject(key, bytes).thenApply(unused -> (long) bytes.length)));
   }
 
   /** A concurrent server may be of another release, which encodes other bytes. */
@@ -175,11 +206,9 @@ public final class VectorConverter {
             blob -> DeleteFileEncoder.encodePuffin(location, blob, vector.cardinality()), encoders);
   }
 
-  /** A delete file contains its data file's location, which differs in a copy of the table. */
   private static String getKey(DataFile file, IcebergLayout layout) {
-    return ExportKeys.getDeleteFilePrefix(file.findDeletionVector().orElseThrow())
-        + HexFormat.of().toHexDigits(Upload.hashKey(layout.getLocation(file)))
-        + (layout.hasDeletionVectors() ? ".puffin" : ".parquet");
+    return ExportKeys.getDeleteFileKey(
+        file.findDeletionVector().orElseThrow(), layout.getLocation(file), layout.getFormat());
   }
 
   private static DeleteFile describeVector(

@@ -17,8 +17,8 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 
 /**
- * Turns an Iceberg filter into a predicate that selects at least the same rows. Terms whose meaning
- * differs between the two, such as "not equal" on a null, select every row.
+ * Turns an Iceberg filter into a predicate that selects at least the same rows, and exactly the
+ * same partitions: Spark answers a count under a partition filter from the planned files alone.
  */
 final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predicate> {
   private final ScanColumns columns;
@@ -56,7 +56,7 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
     return alwaysTrue();
   }
 
-  /** The JSON text of the largest float parses as a larger double, which Iceberg never matches. */
+  /** Iceberg binds such a literal as if no value were infinite. */
   private static boolean exceedsFloatRange(UnboundPredicate<?> term) {
     return term.literals() != null
         && term.literals().stream()
@@ -92,13 +92,21 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
       return alwaysTrue();
     }
     String column = columns.snapshotSchema().findField(reference.fieldId()).name();
+    // Iceberg orders -0.0 before 0.0, so an inequality may hold for equal floating-point values.
+    // No partition column has such a type.
+    boolean isExact = !FloatLiterals.isFloatingPoint(reference.type());
     return switch (term.op()) {
       case IS_NULL -> Predicates.isNull(column);
       case NOT_NULL -> Predicates.isNotNull(column);
       case EQ -> Predicates.equal(column, getLiteral(term));
-      // Iceberg orders -0.0 before 0.0, so a strict comparison may hold for equal values.
-      case LT, LT_EQ -> Predicates.lessThanOrEqual(column, getLiteral(term));
-      case GT, GT_EQ -> Predicates.greaterThanOrEqual(column, getLiteral(term));
+      case LT, LT_EQ ->
+          isExact && term.op() == Expression.Operation.LT
+              ? Predicates.lessThan(column, getLiteral(term))
+              : Predicates.lessThanOrEqual(column, getLiteral(term));
+      case GT, GT_EQ ->
+          isExact && term.op() == Expression.Operation.GT
+              ? Predicates.greaterThan(column, getLiteral(term))
+              : Predicates.greaterThanOrEqual(column, getLiteral(term));
       case IN ->
           Predicates.in(
               column,
@@ -106,6 +114,13 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
                   .map(FilterConverter::convertLiteral)
                   .toList());
       case STARTS_WITH -> Predicates.startsWith(column, getLiteral(term).toString());
+      // In Iceberg, a negation holds for null.
+      case NOT_EQ, NOT_IN, NOT_STARTS_WITH ->
+          isExact
+              ? Predicates.or(
+                  Predicates.isNull(column),
+                  Predicates.not(ExpressionVisitors.visit(term.negate(), this)))
+              : alwaysTrue();
       default -> alwaysTrue();
     };
   }

@@ -18,6 +18,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** Encodes a page of the file index as the response to {@code scan}. */
 record PlanEncoder(
     ScanRequest scan,
+    String residual,
     IcebergLayout layout,
     Function<io.tablelog.core.file.DataFile, DataFile> converter,
     boolean isFirstPage) {
@@ -31,7 +32,7 @@ record PlanEncoder(
   private static final int JSON_EXPANSION = 4;
 
   long estimateByteCount(ReadResponse page) {
-    long taskByteCount = (long) TYPICAL_TASK_BYTE_COUNT + scan.getFilterJson().length();
+    long taskByteCount = (long) TYPICAL_TASK_BYTE_COUNT + residual.length();
     return taskByteCount * FileList.fromBytes(page.getFiles()).size()
         + (long) JSON_EXPANSION * page.getFiles().size();
   }
@@ -46,7 +47,6 @@ record PlanEncoder(
         json.writeStringField("plan-id", Long.toString(scan.getSnapshotId()));
       }
       FileList files = page.files();
-      String residual = scan.getFilterJson();
       int index = 0;
       int deleteCount = 0;
       json.writeArrayFieldStart("file-scan-tasks");

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,18 @@ record ScanColumns(Schema snapshotSchema, Schema requestedSchema, boolean caseSe
     return field;
   }
 
+  /** Omits Iceberg's metadata columns, whose values the reader computes. */
   Set<Integer> resolveIds(List<String> names) {
-    return names.stream().map(name -> resolveName(name).fieldId()).collect(Collectors.toSet());
+    return names.stream()
+        .filter(name -> !isMetadataColumn(name))
+        .map(name -> resolveName(name).fieldId())
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isMetadataColumn(String name) {
+    return findField(snapshotSchema, name) == null
+        && (MetadataColumns.isMetadataColumn(name)
+            || name.startsWith(MetadataColumns.PARTITION_COLUMN_NAME + "."));
   }
 
   private Types.@Nullable NestedField findField(Schema schema, String name) {

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 
 /** Plans a scan from the file index, one page for each request. */
@@ -139,10 +140,12 @@ public final class ScanPlanner {
     Function<io.tablelog.core.file.DataFile, DataFile> converter = layout.createFileConverter();
     Optional<Set<Integer>> statisticsIds = scan.findStatisticsNames().map(columns::resolveIds);
     request.getStatisticsBuilder().addAllFieldIds(statisticsIds.orElse(Set.of()));
+    Expression filter =
+        FloatLiterals.rewriteFilter(ExpressionParser.fromJson(scan.getFilterJson()), columns);
     request
         .setResumeToken(scan.getResumeToken())
         .setPredicate(
-            FilterConverter.convertFilter(ExpressionParser.fromJson(scan.getFilterJson()), columns)
+            FilterConverter.convertFilter(filter, columns)
                 .bindToSchema(layout.getDefinition().getSchema())
                 .toProto());
     return new BoundScan(
@@ -150,6 +153,7 @@ public final class ScanPlanner {
         request.build(),
         new PlanEncoder(
             scan,
+            ExpressionParser.toJson(filter),
             layout,
             converter.andThen(
                 file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),

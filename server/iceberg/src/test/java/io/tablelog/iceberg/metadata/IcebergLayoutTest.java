@@ -10,6 +10,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
 import java.time.InstantSource;
+import java.util.List;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -24,6 +25,48 @@ final class IcebergLayoutTest {
       TableDefinition.parseText("part int, x double, seen timestamp", "part");
 
   private final IcebergLayout layout = createLayout(DEFINITION);
+
+  @Test
+  void aFileOfOnlyNanIsGreaterThanAnyValue() {
+    assertThat(mayMatch(createFile(2, 1), Expressions.greaterThan("x", 2.0))).isTrue();
+    assertThat(mayMatch(createFile(2, 1), Expressions.isNaN("x"))).isTrue();
+  }
+
+  @Test
+  void mapsAPathOfBothADroppedAndALiveFieldToTheLiveOne() {
+    IcebergLayout altered =
+        createLayout(
+            TableDefinition.parseText("x int, s struct<b int>")
+                .applyChanges(
+                    SchemaChange.renameColumn("x", "a.b"),
+                    new SchemaChange.DropColumn(List.of("a.b")),
+                    SchemaChange.renameColumn("s", "a")));
+
+    NameMapping mapping =
+        NameMappingParser.fromJson(
+            altered.createProperties(true).get(TableProperties.DEFAULT_NAME_MAPPING));
+
+    assertThat(mapping.find("a", "b").id()).isEqualTo(3);
+    assertThat(mapping.find("x").id()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAFormerPathOfTwoLiveFieldsOnlyWithImports() {
+    IcebergLayout altered =
+        createLayout(
+            TableDefinition.parseText("x int, a struct<b int>")
+                .applyChanges(
+                    SchemaChange.renameColumn("a", "s"), SchemaChange.renameColumn("x", "a.b")));
+
+    NameMapping mapping =
+        NameMappingParser.fromJson(
+            altered.createProperties(false).get(TableProperties.DEFAULT_NAME_MAPPING));
+
+    assertThat(mapping.find("a.b").id()).isEqualTo(1);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> altered.createProperties(true))
+        .withMessageContaining("'a.b'");
+  }
 
   @Test
   void aNullPartitionIsNotLessThanAnyValue() {

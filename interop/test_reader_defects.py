@@ -1,0 +1,42 @@
+"""Wrong results of pyiceberg 0.11 that no metadata prevents. The README lists each by name."""
+
+import pyarrow
+import pytest
+
+from tables import alter_table, create_table, import_files
+
+
+def mark_known_bug(name):
+    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
+
+
+def scan_ids(warehouse, table, row_filter):
+    scan = warehouse.load_table(table).scan(row_filter, selected_fields=("id",))
+    return scan.to_arrow()["id"].to_pylist()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def create_tables(warehouse):
+    rows = {"id": [1, 2], "visits": pyarrow.array([7, None], pyarrow.int32())}
+    create_table(warehouse, "widened_visits", "id bigint, visits int", None, rows)
+    alter_table(warehouse, "widened_visits", "--widen-column=visits bigint")
+    partitions = ("0", "1", "__HIVE_DEFAULT_PARTITION__")
+    files = {f"store={value}/0.parquet": {"id": [index]} for index, value in enumerate(partitions)}
+    create_table(warehouse, "imported_stores", "id bigint, store int", "store")
+    import_files(warehouse, "imported_stores", files)
+
+
+@mark_known_bug("reports-pyiceberg-widened-column-filters")
+def test_literal_beyond_the_former_type_matches_no_null(warehouse):
+    assert scan_ids(warehouse, "widened_visits", "visits < 5000000000") == [1]
+
+
+@mark_known_bug("iceberg-pyiceberg-imported-partition-filter-empty")
+def test_filter_by_an_unselected_imported_partition(warehouse):
+    assert scan_ids(warehouse, "imported_stores", "store = 1") == [1]
+
+
+@mark_known_bug("iceberg-pyiceberg-misreads-nulls")
+def test_imported_partitions_of_zero_and_null(warehouse):
+    rows = warehouse.load_table("imported_stores").scan().to_arrow().sort_by("id")
+    assert rows["store"].to_pylist() == [0, 1, None]

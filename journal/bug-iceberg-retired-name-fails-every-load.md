@@ -1,0 +1,8 @@
+# A former name made every load fail
+
+Found by model-made directed tests of 9b1592aa.
+
+- **Symptom.** After `address.zip` was dropped and a column `"address.zip"` was added, loads got 400.
+- **Cause.** Iceberg indexes a name mapping by dotted path, and the mapping has former names too.
+- **Fix.** A dropped name yields to a live one. If the names of two live fields collide, a table without imports maps only its current names. One with imports is refused with the path, because omitting either name would read that column as null.
+- **Test.** `IcebergLayoutTest.mapsAPathOfBothADroppedAndALiveFieldToTheLiveOne` and `refusesAFormerPathOfTwoLiveFieldsOnlyWithImports`

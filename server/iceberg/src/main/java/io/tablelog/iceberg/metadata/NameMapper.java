@@ -1,0 +1,80 @@
+package io.tablelog.iceberg.metadata;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.core.schema.Schema.ROOT_ID;
+
+import io.tablelog.core.format.RetiredNameProto;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMapping;
+
+/** Maps current and former names to field ids. Iceberg allows each dotted path only once. */
+record NameMapper(TableDefinition definition, Schema schema) {
+  /** Throws {@link IllegalArgumentException} if a reader could miss a live imported column. */
+  NameMapping createMapping(boolean hasImports) {
+    Set<String> usedPaths = new HashSet<>();
+    for (int fieldId : definition.getSchema().getFieldsById().keySet()) {
+      for (String path : listPaths(fieldId)) {
+        if (!usedPaths.add(path)) {
+          checkArgument(
+              !hasImports,
+              "Two fields have or had the path '%s', so Iceberg readers cannot distinguish them in imported files; copy one to a new column and drop it",
+              path);
+          return MappingUtil.create(schema);
+        }
+      }
+    }
+    return NameMapping.of(mapFields(ROOT_ID, definition.getSchema().getFields(), usedPaths));
+  }
+
+  private List<String> listPaths(int fieldId) {
+    int parentId = definition.getSchema().getParentId(fieldId);
+    return definition.getImportedSpellings(fieldId).stream()
+        .flatMap(name -> listPaths(parentId, name).stream())
+        .toList();
+  }
+
+  private List<String> listPaths(int parentId, String name) {
+    return parentId == ROOT_ID
+        ? List.of(name)
+        : listPaths(parentId).stream().map(parentPath -> parentPath + "." + name).toList();
+  }
+
+  private MappedFields mapFields(int parentId, List<Field> fields, Set<String> usedPaths) {
+    List<MappedField> mapped = new ArrayList<>();
+    for (Field field : fields) {
+      List<String> names = definition.getImportedSpellings(field.id());
+      List<Field> children = field.type().getChildren();
+      mapped.add(
+          children.isEmpty()
+              ? MappedField.of(field.id(), names)
+              : MappedField.of(field.id(), names, mapFields(field.id(), children, usedPaths)));
+    }
+    // pyiceberg refuses a file with a column that the mapping lacks, so dropped ones stay in it.
+    Map<Integer, List<String>> droppedNames = new TreeMap<>();
+    for (RetiredNameProto retired : definition.toProto().getRetiredNamesList()) {
+      if (retired.getParentFieldId() == parentId
+          && schema.findField(retired.getFieldId()) == null) {
+        List<String> paths = listPaths(parentId, retired.getName());
+        if (paths.stream().noneMatch(usedPaths::contains)) {
+          usedPaths.addAll(paths);
+          droppedNames
+              .computeIfAbsent(retired.getFieldId(), id -> new ArrayList<>())
+              .add(retired.getName());
+        }
+      }
+    }
+    droppedNames.forEach((fieldId, names) -> mapped.add(MappedField.of(fieldId, names)));
+    return MappedFields.of(mapped);
+  }
+}
