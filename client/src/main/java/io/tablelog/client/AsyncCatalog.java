@@ -29,6 +29,9 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -235,13 +238,23 @@ public final class AsyncCatalog {
     return leases.close();
   }
 
-  /** Fails if an imported file lies in a table of this warehouse, whose cleanup could delete it. */
+  /**
+   * Fails if an imported file lies in a table of this warehouse, whose cleanup could delete it, or
+   * if {@code location} is an alias, under which the log would not recognize an earlier import.
+   */
   CompletableFuture<Void> checkOutsideTables(String location, List<DataFile> files) {
-    String warehouseLocation = warehouse.getLocation("");
+    String realLocation = resolveLocalPath(location);
+    if (!location.equals(realLocation) && !location.equals(realLocation + "/")) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException(
+              "Cannot import %s: name it and its files by the real path %s"
+                  .formatted(location, realLocation)));
+    }
+    String warehouseLocation = resolveLocalPath(warehouse.getLocation(""));
     String root = warehouseLocation.endsWith("/") ? warehouseLocation : warehouseLocation + "/";
     List<String> directories =
         files.stream()
-            .map(DataFile::getPath)
+            .map(file -> resolveLocalPath(file.getPath()))
             .filter(path -> path.startsWith(root))
             .map(path -> path.substring(root.length()).split("/", 2)[0])
             .distinct()
@@ -262,6 +275,15 @@ public final class AsyncCatalog {
                           return name;
                         }))
         .thenAccept(unused -> {});
+  }
+
+  /** Resolves the symbolic links and dot segments of a local path, and returns a URI unchanged. */
+  private static String resolveLocalPath(String location) {
+    try {
+      return location.startsWith("/") ? new File(location).getCanonicalPath() : location;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot resolve " + location + ": " + e, e);
+    }
   }
 
   private CompletableFuture<List<String>> listDirectories() {

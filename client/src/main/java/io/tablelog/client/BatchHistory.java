@@ -153,11 +153,12 @@ final class BatchHistory {
             restore -> {
               if (restore.isPresent()) {
                 LOGGER.warn(
-                    "Batch {} of writerId={} is a duplicate, but the restore in version {} of table {} undid it; use a new batch number to apply it again",
+                    "Batch {} of writerId={} is a duplicate, but the restore in version {} of table {} undid it; restore version {}, or, unless it is an import, use a new batch number",
                     batch.batchNumber(),
                     batch.writerId(),
                     restore.getAsLong(),
-                    table);
+                    table,
+                    version);
               }
               return new Committed(version, true, restore.isPresent());
             });

@@ -12,9 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.file.DataFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CatalogTest extends DirectModeFixture {
   @Test
@@ -86,5 +90,29 @@ class CatalogTest extends DirectModeFixture {
     assertThatThrownBy(() -> table.importFiles("/lake", List.of(outside)))
         .isInstanceOf(FilesAlreadyAddedException.class);
     assertThat(listFiles(table)).extracting(table::getLocation).containsExactly("/lake/a.parquet");
+  }
+
+  @Test
+  void resolvesSymbolicLinksOfImport(@TempDir Path temporaryDirectory) throws IOException {
+    Path root = temporaryDirectory.toRealPath();
+    Path warehouse = Files.createDirectory(root.resolve("warehouse"));
+    Path link = Files.createSymbolicLink(root.resolve("link"), root);
+    try (Catalog linked = Catalog.openWarehouse(link.resolve("warehouse").toString())) {
+      linked.createTable("source", DEFINITION);
+      Table target = linked.createTable("target", DEFINITION);
+      assertThatThrownBy(() -> importDirectory(target, warehouse + "/source/data"))
+          .hasMessageContaining("inside table source");
+
+      importDirectory(target, root + "/lake");
+      for (String alias : List.of(link + "/lake", root + "/./lake")) {
+        assertThatThrownBy(() -> importDirectory(target, alias))
+            .isInstanceOf(IllegalArgumentException.class)
+            .hasMessageContaining("real path " + root + "/lake");
+      }
+    }
+  }
+
+  private static void importDirectory(Table target, String location) {
+    target.importFiles(location, List.of(createFile(location + "/a.parquet", "a")));
   }
 }
