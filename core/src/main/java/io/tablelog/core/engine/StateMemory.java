@@ -3,6 +3,7 @@ package io.tablelog.core.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import io.tablelog.core.head.OldStateMemory;
 import io.tablelog.core.part.LoadLimiter;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.runtime.Scheduler;
@@ -33,6 +34,7 @@ final class StateMemory {
   private final Scheduler scheduler;
   private final Map<String, TableEngine> engines;
   private final LoadLimiter loads;
+  private final OldStateMemory oldStates;
   private final AtomicLong uncheckedByteCount = new AtomicLong();
   private CompletableFuture<Void> checkpoint = completedFuture(null);
 
@@ -42,6 +44,14 @@ final class StateMemory {
     this.scheduler = scheduler;
     this.engines = engines;
     this.loads = new LoadLimiter(maxByteCount);
+    this.oldStates = new OldStateMemory(maxByteCount / 2);
+  }
+
+  /**
+   * Returns the additional limit, half as large, on the states that are replayed for time travel.
+   */
+  OldStateMemory getOldStates() {
+    return oldStates;
   }
 
   /** Starts the first {@code load} of a table once the loads in progress leave room for it. */

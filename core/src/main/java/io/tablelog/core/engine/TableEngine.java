@@ -89,7 +89,14 @@ public final class TableEngine implements TableBackend {
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
     probe = new HeadProbe(follower, scheduler, resources.stateMemory()::limitLoad);
-    versions = new VersionResolver(follower, probe, log, loader, scheduler.getScanExecutor());
+    versions =
+        new VersionResolver(
+            follower,
+            probe,
+            log,
+            loader,
+            resources.stateMemory().getOldStates(),
+            scheduler.getScanExecutor());
     history = new HistoryChecker(follower, probe, versions, log, parts);
     reader = new SnapshotReader(follower, probe, versions, log);
     checkpointer =

@@ -24,17 +24,24 @@ final class ReplayCache {
   /** A longer replay is not shared, because it would retain too many intermediate states. */
   private static final int MAX_SHARED_OBJECT_COUNT = 1024;
 
+  /** Scans of a replay's states sort each entry once for each size of tail segment. */
+  private static final int SORTED_COPY_COUNT = 4;
+
+  private static final long HEAP_BYTES_PER_STATE = 2 << 10;
+
   private final LogReader log;
   private final StateLoader loader;
+  private final OldStateMemory memory;
   private final Executor executor;
 
   /** For each checkpoint, its state and the states after the log objects that follow it. */
   private final Cache<CheckpointReference, List<CompletableFuture<TableState>>> replays =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CHECKPOINT_COUNT).build();
 
-  ReplayCache(LogReader log, StateLoader loader, Executor executor) {
+  ReplayCache(LogReader log, StateLoader loader, OldStateMemory memory, Executor executor) {
     this.log = log;
     this.loader = loader;
+    this.memory = memory;
     this.executor = executor;
   }
 
@@ -68,6 +75,17 @@ final class ReplayCache {
               .get(states.size() - 1)
               .thenCombineAsync(log.readFile(next), TableState::applyLogFile, executor));
     }
+    long stateByteCount = HEAP_BYTES_PER_STATE * states.size();
+    var unused =
+        states
+            .get(states.size() - 1)
+            .thenAccept(
+                newest ->
+                    memory.recordUse(
+                        replays,
+                        base,
+                        states,
+                        stateByteCount + newest.files().estimateHeapBytes(SORTED_COPY_COUNT)));
     return states.get((int) (sequence - base.getSequence()));
   }
 

@@ -39,18 +39,25 @@ public final class VersionResolver {
   private final HeadProbe probe;
   private final LogReader log;
   private final StateLoader loader;
+  private final OldStateMemory memory;
   private final ReplayCache replays;
   private final Cache<Long, CompletableFuture<Loaded>> loadedVersions =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAXIMUM_LOADED_COUNT).build();
 
   /** Creates a resolver that replays the log on {@code executor}. */
   public VersionResolver(
-      LogFollower follower, HeadProbe probe, LogReader log, StateLoader loader, Executor executor) {
+      LogFollower follower,
+      HeadProbe probe,
+      LogReader log,
+      StateLoader loader,
+      OldStateMemory memory,
+      Executor executor) {
     this.follower = follower;
     this.probe = probe;
     this.log = log;
     this.loader = loader;
-    this.replays = new ReplayCache(log, loader, executor);
+    this.memory = memory;
+    this.replays = new ReplayCache(log, loader, memory, executor);
   }
 
   /**
@@ -120,6 +127,7 @@ public final class VersionResolver {
       loading = loadRetainedVersion(version, fallbackCount >= MAXIMUM_FALLBACK_COUNT);
       loadedVersions.put(version, loading);
     }
+    recordUse(version, loading);
     return loading.thenCompose(
         loaded ->
             Futures.recoverFailure(
@@ -141,6 +149,17 @@ public final class VersionResolver {
                             return runAtLoadedVersion(version, operation, fallbackCount + 1);
                           });
                 }));
+  }
+
+  private void recordUse(long version, CompletableFuture<Loaded> loading) {
+    var unused =
+        loading.thenAccept(
+            loaded ->
+                memory.recordUse(
+                    loadedVersions,
+                    version,
+                    loading,
+                    loaded.version().files().estimateHeapBytes(/* sortedCopyCount= */ 1)));
   }
 
   private CompletableFuture<Loaded> loadRetainedVersion(long version, boolean replaysLog) {

@@ -33,6 +33,8 @@ import java.util.stream.Stream;
 public final class FileIndex {
   private static final int LOAD_CONCURRENCY = 64;
   private static final int VISITED_PAGE_BYTE_COUNT = 8 << 20;
+  private static final long HEAP_BYTES_PER_PART = 4 << 10;
+  private static final long HEAP_BYTES_PER_CHANGE = 1 << 10;
 
   private final PartStore store;
   private final Base base;
@@ -71,6 +73,23 @@ public final class FileIndex {
   /** Returns the keys of a checkpoint's parts. A checkpoint never refers to a staged part. */
   public static List<String> listPartKeys(FileIndexManifest manifest) {
     return manifest.getPartsList().stream().map(PartReference::getKey).toList();
+  }
+
+  /**
+   * Returns the approximate heap that this index retains outside the part cache, if its log tail
+   * has been sorted {@code sortedCopyCount} times.
+   */
+  public long estimateHeapBytes(int sortedCopyCount) {
+    long partCount =
+        (long) sources.checkpointParts().getParts().size()
+            + sources.tail().getStagedParts().getParts().size();
+    long byteCount = HEAP_BYTES_PER_PART * partCount;
+    for (TailSegment segment : sources.tail().getSegments()) {
+      byteCount +=
+          (1 + sortedCopyCount) * segment.getByteCount()
+              + HEAP_BYTES_PER_CHANGE * segment.getChanges().size();
+    }
+    return byteCount;
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -13,18 +14,28 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.head.HeadProbe;
+import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.head.OldStateMemory;
+import io.tablelog.core.head.VersionResolver;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.lease.RefusalException;
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.part.PartCache;
+import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import io.tablelog.core.state.TableState;
+import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +94,26 @@ class StateMemoryTest {
   }
 
   @Test
+  void freesTheOlderVersionsOfOneTableForThoseOfOthers() {
+    EnginePool writer = startServer(Long.MAX_VALUE);
+    TABLE_NAMES.forEach(name -> writeTable(writer, name));
+    OldStateMemory memory = new OldStateMemory(2 * MAX_STATE_BYTE_COUNT);
+    List<VersionResolver> resolvers =
+        TABLE_NAMES.stream().map(name -> createResolver(name, memory)).toList();
+    TableVersion version = loadOlderVersion(resolvers.get(0));
+    TableState state = loadOlderState(resolvers.get(0));
+    assertThat(loadOlderVersion(resolvers.get(0))).isSameAs(version);
+    assertThat(loadOlderState(resolvers.get(0))).isSameAs(state);
+
+    resolvers.forEach(this::loadOlderVersion);
+
+    assertThat(loadOlderState(resolvers.get(0))).isNotSameAs(state);
+    TableVersion reloaded = loadOlderVersion(resolvers.get(0));
+    assertThat(reloaded).isNotSameAs(version);
+    assertThat(reloaded.header()).isEqualTo(version.header());
+  }
+
+  @Test
   void loadsOnlyAsManyTablesAtOnceAsFit() {
     StateMemory memory = new StateMemory(40 << 20, scheduler, Map.of());
     List<CompletableFuture<Void>> startedLoads = new ArrayList<>();
@@ -108,6 +139,27 @@ class StateMemoryTest {
         EngineSettings.createDefault().withServerAddress("server:1"),
         PartCache.DEFAULT_PART_BYTE_COUNT,
         maxStateByteCount);
+  }
+
+  private VersionResolver createResolver(String name, OldStateMemory memory) {
+    ObjectStore tableStore = new PrefixedObjectStore(store, name);
+    LogReader log = new LogReader(name, tableStore, new LogCache(1 << 20));
+    StateLoader loader =
+        new StateLoader(log, new PartStore(tableStore, new PartCache(1 << 20), scheduler));
+    LogFollower follower = new LogFollower(tableStore, log, loader);
+    HeadProbe probe = new HeadProbe(follower, scheduler);
+    var unused = awaitResult(probe.confirmHead());
+    return new VersionResolver(follower, probe, log, loader, memory, scheduler);
+  }
+
+  @CanIgnoreReturnValue
+  private TableVersion loadOlderVersion(VersionResolver resolver) {
+    return awaitResult(resolver.runAt(COMMIT_COUNT - 10, CompletableFuture::completedFuture));
+  }
+
+  private TableState loadOlderState(VersionResolver resolver) {
+    return awaitResult(
+        resolver.runAtSequence(COMMIT_COUNT - 10, CompletableFuture::completedFuture));
   }
 
   private static long sumTailBytes(EnginePool pool) {
