@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -489,9 +490,10 @@ public final class AsyncTransaction {
 
       BoundPredicate filter =
           commit.removesOnlyMatches(scanned) ? scanned : BoundPredicate.ALWAYS_TRUE;
+      BoundPredicate indexedReads = DisjunctionIndex.indexPredicate(readSet);
       boolean readsAll = readSet.equals(BoundPredicate.ALWAYS_TRUE);
       java.util.function.Predicate<DataFile> isRelevant =
-          file -> readsAll || commit.removesFile(file) || readSet.mayMatch(file);
+          file -> readsAll || commit.removesFile(file) || indexedReads.mayMatch(file);
       List<Change> changes = new ArrayList<>();
       Consumer<Change> addChange =
           change -> {
@@ -521,7 +523,9 @@ public final class AsyncTransaction {
                   filter.equals(readSet)
                       ? completedFuture(changes)
                       : Futures.mapConcurrently(
-                          changes, LOOKUP_CONCURRENCY, change -> pruneRemovals(change, readSet)))
+                          changes,
+                          LOOKUP_CONCURRENCY,
+                          change -> pruneRemovals(change, indexedReads)))
           .thenApply(
               pruned -> {
                 finishAdvance(readVersion, readCount, head);

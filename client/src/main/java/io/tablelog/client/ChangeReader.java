@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
@@ -73,7 +74,9 @@ final class ChangeReader {
 
   CompletableFuture<VersionPage<Change>> loadChanges(
       ChangesResponse page, BoundPredicate predicate) {
-    return session.getStorageCalls().callForRead(() -> loadPage(page, predicate));
+    return session
+        .getStorageCalls()
+        .callForRead(() -> loadPage(page, DisjunctionIndex.indexPredicate(predicate)));
   }
 
   private CompletableFuture<VersionPage<Change>> loadPage(
