@@ -13,6 +13,7 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,7 @@ final class FallbackService implements TableService {
     }
 
     @Override
-    public CompletableFuture<Void> pingServer(Duration timeout) {
+    public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
       return connection.pingServer(timeout);
     }
   }

@@ -18,6 +18,7 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ final class StoreIdentity {
       }
 
       @Override
-      public CompletableFuture<Void> pingServer(Duration timeout) {
+      public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
         return connection.pingServer(timeout);
       }
     };

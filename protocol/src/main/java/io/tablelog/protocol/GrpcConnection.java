@@ -134,7 +134,7 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
   }
 
   @Override
-  public CompletableFuture<Void> pingServer(Duration timeout) {
+  public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
     // The caller paces its probes; gRPC's own backoff would hide a restart for up to two minutes.
     listChannels().forEach(ManagedChannel::resetConnectBackoff);
     return sendCall(
@@ -152,7 +152,11 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
                 listChannels().forEach(ManagedChannel::enterIdle);
               }
             })
-        .thenAccept(unused -> {});
+        .thenApply(
+            answer ->
+                answer.hasUptimeMs()
+                    ? Optional.of(Duration.ofMillis(answer.getUptimeMs()))
+                    : Optional.empty());
   }
 
   /** Asks the server to stand by for {@code table}. */

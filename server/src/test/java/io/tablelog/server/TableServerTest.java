@@ -134,6 +134,16 @@ class TableServerTest extends ServerFixture {
   }
 
   @Test
+  void reportsItsUptimeInAPing() throws Exception {
+    long startNanos = System.nanoTime();
+    GrpcConnection connection = connectClient(startServer(configureServer()));
+
+    Duration uptime = connection.pingServer(Duration.ofMinutes(1)).join().orElseThrow();
+
+    assertThat(uptime).isBetween(Duration.ZERO, Duration.ofNanos(System.nanoTime() - startNanos));
+  }
+
+  @Test
   void ignoresCancelledContextOfCaller() throws Exception {
     GrpcConnection connection = connectClient(startServer(configureServer()));
     Context.CancellableContext context = Context.ROOT.withCancellation();

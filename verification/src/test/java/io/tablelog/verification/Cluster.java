@@ -27,7 +27,7 @@ import java.util.function.UnaryOperator;
 final class Cluster {
   static final String TABLE = "t";
 
-  record Server(Node node, EnginePool engines, AdmissionControl admission) {}
+  record Server(Node node, EnginePool engines, AdmissionControl admission, long startNanos) {}
 
   /**
    * A client process.
@@ -85,7 +85,7 @@ final class Cluster {
     Node node = new Node(loop, address);
     node.processor.taskCost = serverTaskCost;
     AdmissionControl admission = new AdmissionControl(node, maxPendingCount, 64 << 20);
-    Server server = new Server(node, createEngines(node, address), admission);
+    Server server = new Server(node, createEngines(node, address), admission, loop.getNanoTime());
     servers.put(address, server);
     return server;
   }

@@ -13,6 +13,7 @@ import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -30,8 +31,12 @@ record SimulatedConnection(
   private static final Duration MAX_SLOW_LATENCY = Duration.ofSeconds(3);
 
   @Override
-  public CompletableFuture<Void> pingServer(Duration timeout) {
-    return sendCall(RequestContext.NONE, (server, permit) -> completedFuture(null));
+  public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
+    return sendCall(
+        RequestContext.NONE,
+        (server, permit) ->
+            completedFuture(
+                Optional.of(Duration.ofNanos(cluster.loop.getNanoTime() - server.startNanos()))));
   }
 
   @Override

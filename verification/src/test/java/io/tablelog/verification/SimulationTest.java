@@ -1,6 +1,7 @@
 package io.tablelog.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -51,6 +52,14 @@ class SimulationTest {
           .parallel()
           .forEach(seed -> new OverloadSimulation(seed, resetsConnections).runSimulation());
     }
+  }
+
+  /** Each of these seeds once failed after a quick restart that reset no connection. */
+  @ParameterizedTest
+  @ValueSource(longs = {117, 172})
+  void keepsItsThroughputOnOverloadSeedsThatFailed(long seed) {
+    assertThatCode(new OverloadSimulation(seed, /* resetsConnections= */ false)::runSimulation)
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -114,7 +114,8 @@ final class RoutingPass<R> {
 
   private void chooseNextStep() {
     for (ServerMonitor server : List.copyOf(attempts.keySet())) {
-      if (server.getHealth() == Health.UNREACHABLE) {
+      if (server.getHealth() == Health.UNREACHABLE
+          || server.hasRestartedSince(requireNonNull(attempts.get(server)).getSentNanos())) {
         effects.add(requireNonNull(attempts.remove(server))::cancelRequest);
       }
     }

@@ -88,6 +88,13 @@ final class ServerMonitor {
   private long lossNanos;
   private volatile long restartNanos;
   private volatile long lastCommitNanos;
+
+  /** Calls that were sent before this time went to a process that has ended. */
+  private volatile long processStartNanos;
+
+  /** A restart before this time has been noticed, or has lost no call. */
+  private long restartCheckNanos;
+
   private long stableSinceNanos;
   private int timeoutFactor = 1;
   private long lastUseNanos;
@@ -108,6 +115,8 @@ final class ServerMonitor {
     this.silenceTimeout = silenceTimeout;
     this.budgetFullNanos = scheduler.getNanoTime();
     this.lastCommitNanos = budgetFullNanos;
+    this.processStartNanos = budgetFullNanos;
+    this.restartCheckNanos = budgetFullNanos;
     this.lastPingNanos = budgetFullNanos - PROBE_INTERVAL.toNanos();
   }
 
@@ -159,6 +168,14 @@ final class ServerMonitor {
 
   boolean hasCommittedSince(long sinceNanos) {
     return lastCommitNanos - sinceNanos > 0;
+  }
+
+  /**
+   * Returns whether the server has restarted since a call was sent at {@code sentNanos}. After a
+   * power loss, nothing else may end that call before its deadline.
+   */
+  boolean hasRestartedSince(long sentNanos) {
+    return processStartNanos - sentNanos > 0;
   }
 
   synchronized String describeLoss() {
@@ -281,6 +298,10 @@ final class ServerMonitor {
 
   private synchronized void changeHealth(Health health) {
     current = new HealthPeriod(health, scheduler.getNanoTime() + health.period.toNanos());
+    notifyWatchers();
+  }
+
+  private synchronized void notifyWatchers() {
     List<Consumer<ServerMonitor>> notified = List.copyOf(watchers);
     scheduler.execute(() -> notified.forEach(watcher -> watcher.accept(this)));
   }
@@ -305,7 +326,10 @@ final class ServerMonitor {
     }
     Futures.observeOutcome(
         Futures.callOperation(() -> connection.pingServer(choosePingTimeout())),
-        unused -> recordPingAnswer(),
+        uptime -> {
+          recordPingAnswer();
+          uptime.ifPresent(this::recordUptime);
+        },
         this::recordPingFailure);
   }
 
@@ -327,6 +351,17 @@ final class ServerMonitor {
       recordBacklog();
     }
     recordAnswer();
+  }
+
+  /** Notifies the watchers if the server has restarted since the last ping. */
+  private synchronized void recordUptime(Duration uptime) {
+    long nowNanos = scheduler.getNanoTime();
+    if (!uptime.isNegative()
+        && uptime.compareTo(Duration.ofNanos(nowNanos - restartCheckNanos)) < 0) {
+      processStartNanos = nowNanos - uptime.toNanos();
+      notifyWatchers();
+    }
+    restartCheckNanos = nowNanos;
   }
 
   private synchronized void recordPingFailure(Throwable failure) {

@@ -19,6 +19,7 @@ import io.tablelog.core.service.TableRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class FakeServer implements ServerConnection, TableBackend {
   RequestContext lastContext;
   boolean paused;
   Code failureCode;
+  Optional<Long> startNanos = Optional.empty();
   Duration pingLatency = Duration.ofMillis(1);
   Duration latency = Duration.ofMillis(60);
   Function<CommitRequest, CommitResponse> responder;
@@ -60,10 +62,12 @@ final class FakeServer implements ServerConnection, TableBackend {
   }
 
   @Override
-  public CompletableFuture<Void> pingServer(Duration timeout) {
+  public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
     pingCount++;
     return answerAfter(
-        pingLatency, failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null, () -> null);
+        pingLatency,
+        failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null,
+        () -> startNanos.map(start -> Duration.ofNanos(scheduler.getNanoTime() - start)));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -60,6 +61,21 @@ class ServerRouterTest {
           .isEqualTo(ranks);
     }
     assertThat(committers).hasSameElementsAs(members);
+  }
+
+  @Test
+  void resendsOnlyTheCallsThatARestartedServerHasLost() {
+    FakeServer server = servers.get(0);
+    server.latency = Duration.ofHours(1);
+    CompletableFuture<CommitResponse> lost = service.submitCommit(COMMIT);
+    scheduler.runFor(Duration.ofMillis(10));
+    server.startNanos = Optional.of(scheduler.getNanoTime());
+    server.latency = Duration.ofMillis(200);
+    CompletableFuture<CommitResponse> received = service.submitCommit(COMMIT);
+
+    assertThat(awaitResult(lost, 400).getAccepted().getVersion()).isZero();
+    assertThat(received).isCompleted();
+    assertThat(server.commits).hasSize(3);
   }
 
   @Test

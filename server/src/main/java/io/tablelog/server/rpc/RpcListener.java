@@ -62,6 +62,7 @@ public final class RpcListener {
   private final Supplier<AccessPolicy> policy;
   private final String warehouse;
   private final ServerMetrics metrics;
+  private final long startNanos = System.nanoTime();
   private final Server server;
 
   /** Binds {@code address}. Calls fail until {@link #startServing}. */
@@ -203,7 +204,11 @@ public final class RpcListener {
               (request, response) -> {
                 try {
                   action.accept(caller, request);
-                  response.onNext(Acknowledgement.getDefaultInstance());
+                  response.onNext(
+                      Acknowledgement.newBuilder()
+                          .setUptimeMs(
+                              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                          .build());
                   response.onCompleted();
                 } catch (ServiceException failure) {
                   response.onError(Wire.encodeFailure(failure));
