@@ -131,6 +131,17 @@ class CompactionPlannerTest {
     assertThat(mibCount * MIB % limit).isGreaterThan(TARGET_BYTE_COUNT / 2);
   }
 
+  @Test
+  void purgesAFileWhoseDeletionTimeIsInTheFuture() {
+    DataFile file = deleteRows(createFile(300 * MIB, 1000), 1);
+    Instant now = START.minus(Duration.ofDays(365));
+
+    PartitionPlan plan = planFiles(List.of(file), CompactionScope.DUE, now);
+
+    assertThat(plan.purges()).hasSize(1);
+    assertThat(plan.summary().purgeDeadline()).isEqualTo(now);
+  }
+
   private static PartitionPlan planFiles(List<DataFile> files, CompactionScope scope, Instant now) {
     CompactionOptions options =
         CompactionOptions.DEFAULT.withTargetByteCount(TARGET_BYTE_COUNT).withScope(scope);
