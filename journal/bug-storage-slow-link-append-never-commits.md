@@ -9,6 +9,8 @@
 **Fix.** `UploadWindow` admits only the bytes that the link has been seen to carry in half a timeout, starting at 8 MiB. A failure that the load cannot explain opens the window, so that
 uploads do not fail one at a time in an outage. `HedgeBudget` limits the copies.
 
+**Failed attempt.** The first estimate assumed that all running uploads had had equal shares. They start at different times, so it was far too high, and the append sent 151 MB.
+
 **Cost.** A new client sends 8 MiB before it knows its link. A client whose single connection carries under 1 MB/s sends large parts one at a time. An outage fails a set of
 uploads up to three times later. Separate clients on one link do not share a window.
 

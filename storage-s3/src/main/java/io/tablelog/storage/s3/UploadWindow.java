@@ -26,6 +26,7 @@ final class UploadWindow {
     private final int byteCount;
     private final Duration timeout;
     private long startNanos;
+    private long deliveredByteCountAtStart;
 
     /** The most bytes that the link must carry until this upload ends, if shares are equal. */
     private long sharedByteCount;
@@ -40,6 +41,7 @@ final class UploadWindow {
   private final Queue<Upload> waiting = new ArrayDeque<>();
   private final Set<Upload> running = new HashSet<>();
   private long runningByteCount;
+  private long deliveredByteCount;
   private long maxByteCount = INITIAL_BYTE_COUNT;
 
   UploadWindow(LongSupplier nanoTime) {
@@ -57,6 +59,7 @@ final class UploadWindow {
   synchronized void finishUpload(Upload upload, boolean hasSucceeded) {
     running.remove(upload);
     runningByteCount -= upload.byteCount;
+    deliveredByteCount += hasSucceeded ? upload.byteCount : 0;
     maxByteCount =
         Math.max(MIN_BYTE_COUNT, Math.min(computeLimit(upload, hasSucceeded), MAX_BYTE_COUNT));
     admitUploads();
@@ -65,7 +68,10 @@ final class UploadWindow {
   private long computeLimit(Upload upload, boolean hasSucceeded) {
     double allowedNanos = upload.timeout.toNanos() / 2.0;
     long elapsedNanos = Math.max(1, nanoTime.getAsLong() - upload.startNanos);
-    long carriedByteCount = (long) (upload.sharedByteCount * allowedNanos / elapsedNanos);
+    // Only finished uploads prove the link's rate, because the others may have sent nothing.
+    long provenByteCount =
+        Math.min(upload.sharedByteCount, deliveredByteCount - upload.deliveredByteCountAtStart);
+    long carriedByteCount = (long) (provenByteCount * allowedNanos / elapsedNanos);
     boolean wasSlow = elapsedNanos > allowedNanos;
     boolean hadMinimalLoad = upload.sharedByteCount <= Math.max(MIN_BYTE_COUNT, upload.byteCount);
     if (wasSlow && (hasSucceeded || !hadMinimalLoad)) {
@@ -83,6 +89,7 @@ final class UploadWindow {
         && (running.isEmpty() || runningByteCount + waiting.element().byteCount <= maxByteCount)) {
       Upload next = waiting.remove();
       next.startNanos = nanoTime.getAsLong();
+      next.deliveredByteCountAtStart = deliveredByteCount;
       running.add(next);
       runningByteCount += next.byteCount;
       next.admission.complete(null);

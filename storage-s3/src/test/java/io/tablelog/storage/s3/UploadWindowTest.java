@@ -6,6 +6,7 @@ import io.tablelog.storage.s3.UploadWindow.Upload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,21 @@ class UploadWindowTest {
   void finishesAfterAFastLinkHasBecomeSlow() {
     assertThat(runUploads(1_600_000, 1_000_000_000)).isEqualTo(UPLOAD_COUNT);
     assertThat(runUploads(1_600_000, 300_000)).isEqualTo(UPLOAD_COUNT);
+  }
+
+  @Test
+  void doesNotCountUploadsThatHaveJustStartedAsCarried() {
+    Duration timeout = Duration.ofSeconds(12);
+    Upload first = window.enqueueUpload(2_000_000, timeout);
+    now = Duration.ofSeconds(1);
+    List<Upload> others =
+        Stream.generate(() -> window.enqueueUpload(2_000_000, timeout))
+            .limit(UPLOAD_COUNT)
+            .toList();
+
+    window.finishUpload(first, true);
+
+    assertThat(others).filteredOn(upload -> upload.admission.isDone()).hasSize(6);
   }
 
   @Test
