@@ -8,6 +8,6 @@
 
 **Fix.** Without a hint, or with one that names no object, the search ends with a listing of the later keys, and continues from the last.
 
-**Cost.** One LIST when a process opens a table that has no hint yet. A valid hint below a long gap still hides what follows the gap.
+**Cost.** One LIST when a process opens a table that [has lost its hint](bug-log-slow-listing-fails-commits.md). A valid hint below a long gap still hides what follows the gap.
 
 **Test.** `LogGapTest`.

@@ -3,8 +3,11 @@ package io.tablelog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.Lease;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.ConsumedUploads;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +64,21 @@ record FilePresence(TableSession session) {
                     "%s, and its leaseId=%d is closed or belongs to another table; write the files again"
                         .formatted(problem, leaseId));
               }
+              if (head.getLeasesList().stream()
+                  .anyMatch(
+                      lease -> lease.getId() == leaseId && mayBeDeleted(missing, lease, head))) {
+                throw new FilesAlreadyAddedException(
+                    problem
+                        + ", and another commit has added the files of its upload; write new files");
+              }
               throw new IllegalArgumentException(
                   problem + ": it was never written, or its path was allocated for another table");
             });
+  }
+
+  /** Under an open lease, cleanup deletes only committed files, and only once a version expires. */
+  private static boolean mayBeDeleted(String path, Lease lease, ReadResponse head) {
+    return head.getOldestRetainedVersion() > 1
+        && ConsumedUploads.containsUpload(lease, Upload.parseDataKey(path).orElseThrow().number());
   }
 }

@@ -257,6 +257,9 @@ final class TableSession {
         .submitCommit(request)
         .thenCompose(
             response -> {
+              if (request.hasRequiredDefinitionVersion()) {
+                recordCommitter(response);
+              }
               if (!response.hasPreview()) {
                 return completedFuture(response);
               }
@@ -312,10 +315,18 @@ final class TableSession {
   }
 
   void recordResponder(ReadResponse response) {
+    // Reads and commits may go to different servers, so only a commit proves the opposite.
+    if (!response.getEnforcesDefinitionVersion()) {
+      enforcesDefinitionVersion = false;
+    }
+  }
+
+  /** Records the answer to a commit with a required definition version. */
+  private void recordCommitter(CommitResponse response) {
     enforcesDefinitionVersion = response.getEnforcesDefinitionVersion();
   }
 
-  /** Returns whether the responder of the last read enforces a required definition version. */
+  /** Returns whether the committer seems to enforce a required definition version. */
   boolean enforcesDefinitionVersion() {
     return enforcesDefinitionVersion;
   }

@@ -214,4 +214,20 @@ class DefinitionCheckTest extends InterceptedFixture {
       assertThat(delete.commitWithoutBatchId().version()).isEqualTo(5);
     }
   }
+
+  @Test
+  void checksTheHeadItselfOnceACommitterHasIgnoredTheCondition() {
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    commitHandler =
+        request -> pool.submitCommit(request.toBuilder().clearRequiredDefinitionVersion().build());
+    for (int index = 0; index < 2; index++) {
+      handle.beginAppend().join().commitWithoutBatchId();
+    }
+    other.alterTable(REPLACEMENT);
+
+    try (Append append = handle.beginAppend().join()) {
+      addFiles(append, "a", 1);
+      assertThatThrownBy(append::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    }
+  }
 }

@@ -6,9 +6,12 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.DurableLease;
+import io.tablelog.client.FilesAlreadyAddedException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
@@ -79,6 +82,23 @@ class TableHandleTest extends ScenarioTest {
     assertThat(plan).isNotDone();
     assertThat(read).isDone();
     assertFailure(read, TableUnavailableException.class);
+  }
+
+  @Test
+  void refusesFilesOfAnOpenLeaseThatWereCommittedAndThenDeleted() {
+    CheckedTable table = openTable();
+    try (DurableLease lease = loop.awaitResult(table.table.openLease(Duration.ofDays(1)))) {
+      List<DataFile> files =
+          loop.awaitResult(table.writeFiles(lease.createFileAllocator(), createRows("a")));
+      loop.awaitResult(table.table.commitFiles(files, createBatchId()));
+      deleteRows("a");
+      loop.advanceTime(Duration.ofMinutes(1));
+      runCleanup(NO_RETENTION);
+      assertThat(hasObject(files.get(0))).isFalse();
+
+      assertFailure(
+          table.table.commitFiles(files, createBatchId()), FilesAlreadyAddedException.class);
+    }
   }
 
   private void appendForMinutes(CheckedTable table, int minuteCount) {

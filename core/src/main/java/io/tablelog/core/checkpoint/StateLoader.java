@@ -13,6 +13,7 @@ import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.TableState;
 import java.util.List;
@@ -237,5 +238,9 @@ public final class StateLoader {
         .filter(
             manifest ->
                 Manifests.matchesLogFile(manifest, file) && Manifests.hasMatchingDigests(manifest));
+  }
+
+  public Scheduler getScheduler() {
+    return parts.getScheduler();
   }
 }

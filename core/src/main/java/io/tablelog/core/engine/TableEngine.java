@@ -122,6 +122,11 @@ public final class TableEngine implements TableBackend {
   public CompletableFuture<CommitResponse> submitCommit(
       CommitRequest request, RequestContext context) {
     return serveRequest(() -> enqueueCommit(request, context))
+        .thenApply(
+            response ->
+                response.toBuilder()
+                    .setEnforcesDefinitionVersion(request.hasRequiredDefinitionVersion())
+                    .build())
         .thenCompose(
             response ->
                 response.hasRefusal()

@@ -212,7 +212,7 @@ public final class LogFollower {
 
   /** Without a usable hint, only a listing shows the objects beyond a long gap. */
   private CompletableFuture<Long> followListing(long foundSequence) {
-    return LogHint.listLaterSequence(store, foundSequence)
+    return LogHint.listLaterSequence(store, foundSequence, loader.getScheduler())
         .thenCompose(
             listed ->
                 listed == 0

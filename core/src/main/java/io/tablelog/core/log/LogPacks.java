@@ -181,7 +181,7 @@ public final class LogPacks {
     }
   }
 
-  private static String getKey(long lastSequence) {
+  static String getKey(long lastSequence) {
     return "log_pack_" + lastSequence / OBJECT_COUNT % SLOT_COUNT;
   }
 }
