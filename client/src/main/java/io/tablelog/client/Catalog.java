@@ -4,6 +4,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureBacklog;
+import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.engine.Verification;
 import io.tablelog.core.expression.Predicate;
@@ -207,11 +208,15 @@ public final class Catalog implements AutoCloseable {
 
   Verification verifyTable(String name) {
     try (ExternalStores stores = new ExternalStores(environment)) {
-      return Blocking.awaitResult(
-          getEngine(name)
-              .verifyTable(
-                  location ->
-                      stores.getStore(location).headObject(ExternalStores.getKey(location))));
+      Verification result =
+          Blocking.awaitResult(
+              getEngine(name)
+                  .verifyTable(
+                      location ->
+                          stores.getStore(location).headObject(ExternalStores.getKey(location))));
+      return Blocking.awaitResult(StoredRetention.findDamage(getEngine(name).getStore()))
+          .map(result::withProblem)
+          .orElse(result);
     }
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.checkpoint.StateLoader;
-import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
@@ -131,8 +130,6 @@ final class TableVerifier {
                     missing.stream()
                         .map(CorruptLogException::createForMissingObject)
                         .forEach(failure -> reportProblem(String.valueOf(failure.getMessage()))))
-            .thenCompose(unused -> StoredRetention.findDamage(parts.getObjectStore()))
-            .thenAccept(damage -> damage.ifPresent(this::reportProblem))
             .thenCompose(unused -> LogTruncation.findTruncation(parts.getObjectStore(), probe))
             .thenAccept(truncation -> truncation.ifPresent(this::reportProblem))
             .thenCompose(unused -> follower.runWithRecovery(this::checkIndex))

@@ -1,6 +1,7 @@
 package io.tablelog.core.engine;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The result of checking a table's stored objects.
@@ -18,5 +19,14 @@ public record Verification(
 
   public boolean isValid() {
     return problems.isEmpty();
+  }
+
+  /** Returns this result with one more problem. */
+  public Verification withProblem(String problem) {
+    return new Verification(
+        version,
+        logObjectCount,
+        fileCount,
+        Stream.concat(problems.stream(), Stream.of(problem)).toList());
   }
 }
