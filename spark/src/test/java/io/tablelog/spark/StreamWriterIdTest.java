@@ -10,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.expressions.ReduceAggregator;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +79,25 @@ class StreamWriterIdTest extends StreamFixture {
             readInput()
                 .join(spark.read().parquet(files), "id")
                 .join(spark.sql("VALUES (1L), (2L), (3L) AS ids(id)"), "id"));
+  }
+
+  @Test
+  void identifiesParallelizedCollectionByItsRows() throws Exception {
+    runStream(joinCollection(4L), "output", "unmatched", Map.of());
+    assertRerunRefused(() -> joinCollection(1L, 2L, 3L));
+    runSql("INSERT INTO input VALUES (4, 'a'), (5, 'a')");
+    runStream(joinCollection(4L), "output", "unmatched", Map.of());
+    runStream(joinCollection(5L), "output", "third", Map.of());
+    assertOutput("1", "2", "3", "4", "5");
+  }
+
+  /** PySpark's createDataFrame has the same plan. */
+  private Dataset<Row> joinCollection(Long... ids) {
+    var rows =
+        JavaSparkContext.fromSparkContext(spark.sparkContext())
+            .parallelize(List.of(ids))
+            .map(id -> RowFactory.create(id));
+    return readInput().join(spark.createDataFrame(rows, StructType.fromDDL("id BIGINT")), "id");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.hash.Hashing;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.read.AppendStream;
 import io.tablelog.spark.session.StreamingQueries;
@@ -9,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.apache.spark.rdd.ParallelCollectionRDD;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.analysis.NamedRelation;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
@@ -16,6 +20,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Range;
 import org.apache.spark.sql.connector.read.streaming.SparkDataStream;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
@@ -23,6 +28,7 @@ import org.apache.spark.sql.execution.streaming.runtime.FileStreamSource;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamingExecutionRelation;
 import org.apache.spark.sql.execution.streaming.runtime.StreamingRelation;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -95,7 +101,32 @@ final class SourceDescriptions {
           .map(row -> projection.apply(row).toString())
           .sorted()
           .collect(joining(";"));
+    } else if (leaf instanceof LogicalRDD rows && readsOnlyCollections(rows.rdd())) {
+      return "collection" + hashRows(rows.rdd(), rows.schema());
     }
     return leaf.nodeName();
+  }
+
+  /** The rows of any other RDD do not identify it, because they change with its stored input. */
+  private static boolean readsOnlyCollections(RDD<?> rows) {
+    return rows.dependencies().isEmpty()
+        ? rows instanceof ParallelCollectionRDD
+        : rows.dependencies().forall(parent -> readsOnlyCollections(parent.rdd()));
+  }
+
+  /** Runs a job. The hash is independent of the order and partitioning of {@code rows}. */
+  private static long hashRows(RDD<InternalRow> rows, StructType schema) {
+    return rows.toJavaRDD()
+        .mapPartitions(
+            partition -> {
+              UnsafeProjection projection = UnsafeProjection.create(schema);
+              long hashSum = 0;
+              while (partition.hasNext()) {
+                byte[] row = projection.apply(partition.next()).getBytes();
+                hashSum += Hashing.murmur3_128().hashBytes(row).asLong();
+              }
+              return List.of(hashSum).iterator();
+            })
+        .fold(0L, Long::sum);
   }
 }
