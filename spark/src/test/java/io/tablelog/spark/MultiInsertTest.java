@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements of the form FROM source INSERT ... INSERT ... */
 class MultiInsertTest extends SparkFixture {
@@ -73,6 +74,37 @@ class MultiInsertTest extends SparkFixture {
                     """))
         .hasMessageContaining("requires the save mode overwrite");
     assertIds("0", "1", "2");
+  }
+
+  @Test
+  void addsTheSameColumnInSeveralBranches() {
+    runSql(
+        """
+        FROM (SELECT 7 AS score)
+        INSERT INTO t WITH (mergeSchema true) BY NAME SELECT 10 AS id, 0 AS p, score
+        INSERT INTO t WITH (mergeSchema true) BY NAME SELECT 11 AS id, 1 AS p, score
+        INSERT OVERWRITE t WITH (mergeSchema true, replaceWhere 'p = 2') BY NAME SELECT 12 AS id, 2 AS p, score
+        INSERT INTO t SELECT 13, 3
+        """);
+    assertThat(queryRows("SELECT id, score FROM t"))
+        .containsExactlyInAnyOrder("0,null", "1,null", "10,7", "11,7", "12,7", "13,null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t WITH (mergeSchema true) BY NAME SELECT id, 1 AS p, 8 AS rank",
+        "INSERT OVERWRITE t PARTITION (p = 2) SELECT id",
+        "INSERT INTO t SELECT (SELECT max(id) FROM t), 2"
+      })
+  void refusesBranchThatASchemaChangeInvalidatesBeforeTheFirstCommit(String laterBranch) {
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "FROM range(1) INSERT INTO t WITH (mergeSchema true) BY NAME SELECT id, 0 AS p, 7 AS score "
+                        + laterBranch))
+        .hasMessageContaining("ALTER TABLE");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("0,0", "1,1", "2,2");
   }
 
   @Test

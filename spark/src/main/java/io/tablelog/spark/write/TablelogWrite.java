@@ -1,9 +1,11 @@
 package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.BatchId;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
@@ -61,22 +63,65 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
     Map<TablelogWrite, LogicalPlan> branches = listBranches();
     LogicalPlan command = requireNonNull(branches.get(this));
     WriteOptions options = parseOptions();
-    Optional<RowCondition> condition = Overwrites.findCondition(target, command, options);
+    checkSchemaChanges(List.copyOf(branches.keySet()));
+    TableVersion version = resolveTarget(branches.keySet());
+    Optional<RowCondition> condition = Overwrites.findCondition(version, command, options);
     Optional<Replacement> replacement =
-        Overwrites.findReplacement(target, command, options, condition);
+        Overwrites.findReplacement(version, command, options, condition);
     List<Expression> conversion =
-        InputColumns.addCheck(InputColumns.createConversion(target, info.schema()), condition);
+        InputColumns.addCheck(InputColumns.createConversion(version, info.schema()), condition);
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
     checkLaterBranches(branches, batch);
-    ReadSet reads = ReadSet.findReads(target);
+    ReadSet reads = ReadSet.findReads(version);
     branches.keySet().stream()
-        .filter(branch -> branch.target.readsHeadOf(target))
+        .filter(branch -> branch.target.readsHeadOf(version))
         .forEach(branch -> branch.committedVersion.ifPresent(reads::addOwnCommit));
-    DriverCommit commit = new DriverCommit(target, operation, reads, replacement.orElse(null));
+    DriverCommit commit = new DriverCommit(version, operation, reads, replacement.orElse(null));
     return new FileBatchWrite(
         new TaskWriterFactory(
-            target.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),
+            version.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),
         files -> committedVersion = OptionalLong.of(commit.commitFiles(files, batch).version()));
+  }
+
+  /** Returns the target without its pending changes if an earlier branch has committed them. */
+  private TableVersion resolveTarget(Set<TablelogWrite> branches) {
+    return branches.stream()
+        .filter(branch -> branch.changesSchemaOf(target) && branch.committedVersion.isPresent())
+        .map(
+            branch ->
+                callInterruptibly(
+                    () -> target.table().getSnapshotAt(branch.committedVersion.orElseThrow())))
+        .filter(snapshot -> snapshot.getDefinition().getSchema().equals(target.getSchema()))
+        .findFirst()
+        .map(
+            snapshot ->
+                new TableVersion(target.table(), snapshot, target.storage(), target.timeTravel()))
+        .orElse(target);
+  }
+
+  private boolean changesSchemaOf(TableVersion table) {
+    return target.readsHeadOf(table) && !target.pendingChanges().isEmpty();
+  }
+
+  /** Spark plans all branches on one schema, so a change by one can invalidate a later one. */
+  private static void checkSchemaChanges(List<TablelogWrite> branches) {
+    for (int index = 1; index < branches.size(); index++) {
+      TablelogWrite later = branches.get(index);
+      for (TablelogWrite earlier : branches.subList(0, index)) {
+        checkArgument(
+            !earlier.changesSchemaOf(later.target)
+                || later.canCommitUnder(earlier.target.getSchema()),
+            "An INSERT clause changes the schema of table %s, on which a later clause depends; run ALTER TABLE first, or use separate statements",
+            later.target.table().getName());
+      }
+    }
+  }
+
+  private boolean canCommitUnder(Schema evolvedSchema) {
+    return ReadSet.findReads(target).isEmpty()
+        && (target.pendingChanges().isEmpty()
+            ? !overwrites
+            : target.getSchema().equals(evolvedSchema));
   }
 
   private WriteOptions parseOptions() {
