@@ -109,6 +109,11 @@ class TablelogTable
   }
 
   @Override
+  public TablelogTable withVersion(TableVersion otherVersion) {
+    return new TablelogTable(name, otherVersion, pinned);
+  }
+
+  @Override
   public TablelogTable pinVersion(TableVersion pinnedVersion) {
     return new TablelogTable(name, pinnedVersion, true);
   }

@@ -72,7 +72,34 @@ class FormatTest extends SparkFixture {
     assertThat(queryRows("TABLE copy UNION ALL TABLE draft")).hasSize(3);
   }
 
+  @Test
+  void refreshesCachedSinkWithQuotedName() throws Exception {
+    runSql(
+        "CREATE TABLE t AS SELECT 1L AS id",
+        "CREATE TABLE `t-copy` (id BIGINT)",
+        "CACHE TABLE `t-copy`");
+    streamToTable(spark, "t", "`t-copy`");
+    assertThat(queryRows("TABLE `t-copy`")).containsExactly("1");
+  }
+
+  @Test
+  void readsOneVersionThroughTwoCatalogs() {
+    spark.conf().set("spark.sql.catalog.stale", TablelogCatalog.class.getName());
+    spark.conf().set("spark.sql.catalog.stale.warehouse", directory + "/warehouse");
+    spark.conf().set("spark.sql.catalog.stale.max-staleness", "1h");
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    assertThat(queryRows("TABLE stale.default.t")).containsExactly("1");
+    runSql("INSERT INTO t VALUES (2)");
+    var staleRows = spark.read().format("tablelog").load("stale.default.t");
+    assertThat(formatRows(staleRows.union(spark.read().format("tablelog").load("lake.default.t"))))
+        .containsExactlyInAnyOrder("1", "1", "2", "2");
+  }
+
   private void streamToCopy(SparkSession session, String source) throws Exception {
+    streamToTable(session, source, "copy");
+  }
+
+  private void streamToTable(SparkSession session, String source, String sink) throws Exception {
     session
         .readStream()
         .format("tablelog")
@@ -81,7 +108,7 @@ class FormatTest extends SparkFixture {
         .format("tablelog")
         .option("checkpointLocation", directory.resolve("checkpoint").toString())
         .trigger(Trigger.AvailableNow())
-        .start("copy")
+        .start(sink)
         .awaitTermination();
   }
 

@@ -66,7 +66,7 @@ final class UnifyTableVersions extends Rule<LogicalPlan> {
         "The schema of table %s changed while the query was planned; run it again",
         relation.name());
     return relation.copy(
-        newest.table(),
+        ((VersionedTable) relation.table()).withVersion(getVersion(newest)),
         relation.output(),
         relation.catalog(),
         relation.identifier(),

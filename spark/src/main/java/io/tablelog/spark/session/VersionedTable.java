@@ -13,6 +13,9 @@ public interface VersionedTable {
   /** Returns the target of a write that commits {@code changes} together with its rows. */
   Table withChanges(TableChange... changes);
 
+  /** Returns this table, under the same name, at {@code version}. */
+  Table withVersion(TableVersion version);
+
   /** Returns this table at {@code version}, which Spark does not replace with a newer one. */
   Table pinVersion(TableVersion version);
 

@@ -131,7 +131,7 @@ final class MicroBatchWrite implements StreamingWrite {
     // Spark invalidates at most the version of the table that the query started with.
     List<String> nameParts = Splitter.on('.').limit(3).splitToList(query.sink().name());
     CachedTables.refreshTable(
-        nameParts.get(0), Identifier.of(new String[] {nameParts.get(1)}, nameParts.get(2)));
+        nameParts.get(0), Identifier.of(new String[] {nameParts.get(1)}, table.getName()));
   }
 
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {
