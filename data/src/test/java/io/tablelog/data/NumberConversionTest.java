@@ -104,4 +104,44 @@ class NumberConversionTest extends WarehouseTest {
     engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
     assertThat(readTable()).containsExactly("1|0.1|7.4|1.25");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          item.code = 7 | item.code = '7'
+          ITEM.Quantity = '1.4' | ITEM.Quantity = '2'
+          item.f NOT IN (FROM $file) | item.f NOT IN (SELECT f::FLOAT FROM $file)
+          item['code'] = 7 | item['code'] = '7'
+          (item).code IN (7, 8) | item.code::DOUBLE IN (7, 8)
+          items[1].code = 7 | items[1].code = '7'
+          tags['a'] = 7 | tags['a'] = '7'
+          counts['a'] = '1.4' | counts['a'] = 2
+          f <> (FROM $file) | f <> (SELECT f::FLOAT FROM $file)
+          (FROM $file) < item.f | (SELECT f::FLOAT FROM $file) < item.f
+          """)
+  void refusesRoundingComparisonOfNestedFieldOrScalarSubquery(
+      String lossyCondition, String exactCondition) throws Exception {
+    Table table =
+        createTable(
+            "id int, f float, item struct<code string, quantity int, f float>, items list<struct<code string>>, tags map<string, string>, counts map<string, int>");
+    appendFile(
+        table,
+        writeParquet(
+            "rows.parquet",
+            """
+            SELECT id, f, {code: code, quantity: id, f: f} AS item, [{code: code}] AS items,
+              MAP {'a': code} AS tags, MAP {'a': id} AS counts
+            FROM (VALUES (1, 0.1::FLOAT, '7.4'), (2, 0.2::FLOAT, '7')) v(id, f, code)
+            """));
+    String file = quoteText(writeFile("keep.csv", "f\n0.1\n").toString());
+    assertThatThrownBy(
+            engine.deleteRows(table, lossyCondition.replace("$file", file))::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("is compared with");
+    engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
+    assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(1));
+  }
 }

@@ -3,11 +3,13 @@ package io.tablelog.data.sql;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Doubles;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Literal;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.StructType;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import java.math.BigDecimal;
@@ -15,8 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Refuses the comparisons of a column for which DuckDB's implicit cast changes an operand, so that
- * a job would change rows that its condition does not name.
+ * Refuses the comparisons of a column or nested field for which DuckDB's implicit cast changes an
+ * operand, so that a job would change rows that its condition does not name.
  */
 record ComparisonRules(Session session, Schema schema) {
   void checkTree(JsonNode node) {
@@ -31,11 +33,18 @@ record ComparisonRules(Session session, Schema schema) {
           (node.has("children") ? node.path("children") : node).valueStream().toList();
       for (JsonNode operand : operands) {
         findColumn(operand)
-            .ifPresent(
-                column -> operands.forEach(other -> checkLiteral(column, other.path("literal"))));
+            .ifPresent(column -> operands.forEach(other -> checkOperand(column, other)));
       }
     }
     node.forEach(this::checkTree);
+  }
+
+  private void checkOperand(Field column, JsonNode operand) {
+    if (operand.path("subquery_type").asText().equals("SCALAR")) {
+      checkSubqueryColumn(column, operand, 0);
+    } else {
+      checkLiteral(column, operand.path("literal"));
+    }
   }
 
   private static void checkLiteral(Field column, JsonNode literal) {
@@ -58,7 +67,6 @@ record ComparisonRules(Session session, Schema schema) {
     }
   }
 
-  /** The float 0.1 differs from the double 0.1, which is the type of a fraction in a CSV file. */
   private void checkSubquery(JsonNode node) {
     JsonNode child = node.path("child");
     List<JsonNode> operands =
@@ -70,25 +78,52 @@ record ComparisonRules(Session session, Schema schema) {
                 .toList()
             : List.of(child);
     for (int index = 0; index < operands.size(); index++) {
-      Optional<Field> column =
-          findColumn(operands.get(index)).filter(field -> field.type() == PrimitiveType.FLOAT);
+      Optional<Field> column = findColumn(operands.get(index));
       if (column.isPresent()) {
-        List<String> types =
-            session.queryRows(
-                "DESCRIBE " + SqlParser.formatQuery(session, node.at("/subquery/node")),
-                row -> row.getString("column_type"));
-        checkArgument(
-            index >= types.size() || !types.get(index).equals("DOUBLE"),
-            "Column '%s' is compared with a subquery of doubles, which equal few floats; cast them, as in SELECT v::FLOAT",
-            column.get());
+        checkSubqueryColumn(column.get(), node, index);
       }
     }
   }
 
+  /** The float 0.1 differs from the double 0.1, which is the type of a fraction in a CSV file. */
+  private void checkSubqueryColumn(Field column, JsonNode subquery, int index) {
+    if (column.type() != PrimitiveType.FLOAT) {
+      return;
+    }
+    List<String> types =
+        session.queryRows(
+            "DESCRIBE " + SqlParser.formatQuery(session, subquery.at("/subquery/node")),
+            row -> row.getString("column_type"));
+    checkArgument(
+        index >= types.size() || !types.get(index).equals("DOUBLE"),
+        "Column '%s' is compared with a subquery of doubles, which equal few floats; cast them, as in SELECT v::FLOAT",
+        column);
+  }
+
+  /** Resolves a column, or a struct member, list element or map value inside one. */
   private Optional<Field> findColumn(JsonNode node) {
+    String type = node.path("type").asText();
+    if (type.equals("STRUCT_EXTRACT") || type.equals("ARRAY_EXTRACT")) {
+      return findColumn(node.at("/children/0"))
+          .flatMap(parent -> findChild(parent, node.at("/children/1/literal/text").asText()));
+    }
     List<String> names = node.path("column_names").valueStream().map(JsonNode::asText).toList();
-    return names.isEmpty()
-        ? Optional.empty()
-        : ConditionTranslator.resolveColumn(schema, "", true, names);
+    if (names.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<Field> field =
+        ConditionTranslator.resolveColumn(schema, "", true, names.subList(0, 1));
+    for (String name : names.subList(1, names.size())) {
+      field = field.flatMap(parent -> findChild(parent, name));
+    }
+    return field;
+  }
+
+  /** Any subscript of a list or map selects its last child, which is the element or the value. */
+  private static Optional<Field> findChild(Field parent, String name) {
+    List<Field> children = parent.type().getChildren();
+    return parent.type() instanceof StructType
+        ? Field.findByName(children, name)
+        : Streams.findLast(children.stream());
   }
 }
