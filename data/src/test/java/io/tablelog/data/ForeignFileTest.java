@@ -14,6 +14,7 @@ import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.parquet.format.WriterProfile;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -462,5 +463,17 @@ class ForeignFileTest extends WarehouseTest {
         });
     importLake(createInferredTable());
     assertThat(readTable()).containsExactly("a");
+  }
+
+  @Test
+  void importsFileOfOtherWriterThatCopiedTablelogFooterKey() throws Exception {
+    editFile(
+        writeParquet("lake/0.parquet", "SELECT 1 AS id"),
+        (metadata, body) ->
+            metadata
+                .setCreated_by("parquet-cpp-arrow version 21.0.0")
+                .addToKey_value_metadata(new KeyValue(WriterProfile.TABLELOG_PROPERTY)));
+    importLake(createInferredTable());
+    assertThat(readTable()).containsExactly("1");
   }
 }

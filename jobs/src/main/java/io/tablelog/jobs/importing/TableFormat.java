@@ -38,10 +38,7 @@ enum TableFormat {
   HIVE_ACID("a Hive transactional table", "", "(base|delta_[0-9]{7})_[0-9]{7}(_v?[0-9]+)*/[^/]+"),
   DUCKLAKE("a DuckLake table", "", "ducklake-[-0-9a-f]{36}[^/]*\\.parquet"),
   TABLELOG(
-      "a Tablelog table",
-      "",
-      Pattern.quote(LogFile.getKey(1)),
-      writer -> writer.isTablelog() || writer.hasProperty(WriterProfile.TABLELOG_PROPERTY));
+      "a Tablelog table", "", Pattern.quote(LogFile.getKey(1)), WriterProfile::isTablelogDataFile);
 
   private static final Pattern SPARK_FILE_NAME =
       Pattern.compile("(?:^|/)part-[0-9]{5,}-([-0-9a-f]{36})[-.]c[0-9]{3}[^/]*$");

@@ -43,6 +43,14 @@ public final class WriterProfile {
     return createdBy.startsWith("tablelog ");
   }
 
+  /**
+   * Returns whether Tablelog wrote the file, directly or through DuckDB. {@link #TABLELOG_PROPERTY}
+   * is not sufficient, because pyarrow copies the footer keys of its input to its output.
+   */
+  public boolean isTablelogDataFile() {
+    return isTablelog() || (createdBy.startsWith("DuckDB") && hasProperty(TABLELOG_PROPERTY));
+  }
+
   /** Returns whether the offset indexes are known to be right. A wrong one would misplace rows. */
   public boolean hasReliableOffsetIndexes() {
     return isTablelog()
