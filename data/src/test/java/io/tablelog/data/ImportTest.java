@@ -15,6 +15,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.testing.KnownBugs;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -367,5 +368,18 @@ class ImportTest extends WarehouseTest {
     engine.importFiles(table, getLocation()).commitWithoutBatchId();
     engine.deleteRows(table, "id + 0 = 3").commitWithoutBatchId();
     assertThat(readTable()).containsExactly("1", "2");
+  }
+
+  @Test
+  void refusesRenamedCopyOfDeltaFile() throws Exception {
+    Path file =
+        writeParquet(
+            "lake/part-00000-9c12d441-03fe-4693-9a96-a0705ddf69c1.c000.snappy.parquet",
+            "SELECT 1 AS id");
+    Files.move(file, file.resolveSibling("0.parquet"));
+    Job job = engine.importFiles(createTable("id int"), getLocation());
+    KnownBugs.expectFailure(
+        "rows-import-revives-rows-of-renamed-files",
+        () -> assertThatThrownBy(job::commitWithoutBatchId));
   }
 }
