@@ -1,4 +1,4 @@
-"""Wrong results of pyiceberg 0.11 that no metadata prevents. The README lists each by name."""
+"""Wrong results that readers compute from a correct export. The README lists each by name."""
 
 import pyarrow
 import pytest
@@ -40,3 +40,9 @@ def test_filter_by_an_unselected_imported_partition(warehouse):
 def test_imported_partitions_of_zero_and_null(warehouse):
     rows = warehouse.load_table("imported_stores").scan().to_arrow().sort_by("id")
     assert rows["store"].to_pylist() == [0, 1, None]
+
+
+@mark_known_bug("iceberg-spark-misses-negative-zero")
+def test_negative_zero_equals_zero(warehouse, spark):
+    create_table(warehouse, "zeros", "x double", None, {"x": [-0.0, -1.0] * 500})
+    assert len(spark.run_sql("SELECT x FROM manifests.default.zeros WHERE x = 0")) == 500

@@ -124,7 +124,7 @@ class SecurityTest extends ServerFixture {
 
   @Test
   void commitsNothingWithARevokedTokenWhileNoServerRuns() throws Exception {
-    long version = appendAfterRevocation(store);
+    long version = appendAfterRevocation(store, Duration.ofMinutes(2));
 
     KnownBugs.expectFailure(
         "known-k32-revoked-token-commits-in-fallback", () -> assertThat(version).isEqualTo(2));
@@ -139,7 +139,7 @@ class SecurityTest extends ServerFixture {
                     && !key.matches("[^/]+/(data|metadata)/.*"),
             new StorageException("PUT failed", "HTTP 403 AccessDenied", false, null));
 
-    assertThat(appendAfterRevocation(role)).isEqualTo(2);
+    assertThat(appendAfterRevocation(role, Duration.ofSeconds(20))).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -460,12 +460,13 @@ class SecurityTest extends ServerFixture {
   /**
    * Appends before and after the token is revoked and the server stops. Returns the head version.
    */
-  private long appendAfterRevocation(ObjectStore clientStore) throws Exception {
+  private long appendAfterRevocation(ObjectStore clientStore, Duration requestTimeout)
+      throws Exception {
     Table table =
         closeLater(
                 configureFallback("stream")
                     .setObjectStore(clientStore)
-                    .setRequestTimeout(Duration.ofSeconds(10))
+                    .setRequestTimeout(requestTimeout)
                     .build())
             .loadTable(TABLE);
     DurableLease lease = table.openLease(Duration.ofHours(1));
@@ -475,7 +476,10 @@ class SecurityTest extends ServerFixture {
     waitUntil(() -> fetchAs("/metrics", "Bearer stream-secret").statusCode() == 401);
     server.close();
     var unused = catchThrowable(() -> table.commitFiles(files, BatchId.of("writer", 2)));
-    return table.getSnapshot().getVersion();
+    return closeLater(configureClient().setDirectFallback(true).build())
+        .loadTable(TABLE)
+        .getSnapshot()
+        .getVersion();
   }
 
   @CanIgnoreReturnValue
