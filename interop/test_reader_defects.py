@@ -46,3 +46,11 @@ def test_imported_partitions_of_zero_and_null(warehouse):
 def test_negative_zero_equals_zero(warehouse, spark):
     create_table(warehouse, "zeros", "x double", None, {"x": [-0.0, -1.0] * 500})
     assert len(spark.run_sql("SELECT x FROM manifests.default.zeros WHERE x = 0")) == 500
+
+
+@mark_known_bug("iceberg-spark-counts-null-partition")
+def test_inequality_in_a_disjunction_matches_no_null_partition(warehouse, spark):
+    rows = {"id": [1, 2, 3], "store": [1, 2, 3], "region": ["eu", "us", None]}
+    create_table(warehouse, "sales", "id bigint, store bigint, region string", "store,region", rows)
+    sql = "SELECT id FROM manifests.default.sales WHERE store = 1 OR region <> 'eu'"
+    assert len(spark.run_sql(sql)) == 2
