@@ -6,9 +6,9 @@
 
 **Cause.** The fix that gave every query a fingerprint described each RDD by its node name alone.
 
-**Fix.** An RDD that derives only from parallelized collections is described by a hash of its rows. Other RDDs stay equal, because their rows change with their
+**Fix.** An RDD that derives only from parallelized collections is described by a hash of its rows, and a JDBC input by its table or query. Other RDDs stay equal, because their rows change with their
 stored input, and a missed rerun would duplicate rows.
 
 **Cost.** The first micro-batch of a new checkpoint evaluates such an RDD two more times.
 
-**Test.** `StreamWriterIdTest.identifiesParallelizedCollectionByItsRows`.
+**Test.** `StreamWriterIdTest.identifiesParallelizedCollectionByItsRows` and `SourceDescriptionsTest`.

@@ -23,6 +23,7 @@ import org.apache.spark.sql.connector.read.streaming.SparkDataStream;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.jdbc.JDBCRelation;
 import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.streaming.runtime.FileStreamSource;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
@@ -84,7 +85,7 @@ final class SourceDescriptions {
         && startValues.stream().noneMatch("latest"::equalsIgnoreCase);
   }
 
-  private static String describeStaticInput(LogicalPlan leaf) {
+  static String describeStaticInput(LogicalPlan leaf) {
     if (leaf instanceof NamedRelation table) {
       return table.name();
     } else if (leaf instanceof HiveTableRelation table) {
@@ -92,6 +93,15 @@ final class SourceDescriptions {
     } else if (leaf instanceof LogicalRelation relation
         && relation.relation() instanceof HadoopFsRelation files) {
       return files.location().rootPaths().mkString(",");
+    } else if (leaf instanceof LogicalRelation relation
+        && relation.relation() instanceof JDBCRelation database) {
+      // The URL is omitted, because its host or credentials can change between two runs.
+      return "jdbc:"
+          + database
+              .jdbcOptions()
+              .parameters()
+              .get("query")
+              .getOrElse(database.jdbcOptions()::tableOrQuery);
     } else if (leaf instanceof Range range) {
       return "range" + List.of(range.start(), range.end(), range.step());
     } else if (leaf instanceof LocalRelation values) {
