@@ -1,12 +1,15 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.OperationMismatchException;
+import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,5 +172,42 @@ class RerunTest extends SparkFixture {
     assertLastCommit(version, true);
     assertThatThrownBy(() -> runBatch(3, create)).hasMessageContaining("ALREADY_EXISTS");
     assertThat(queryRows("TABLE created")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void appliesTheOptionsOfEachScriptStatementWithoutTheExtension() {
+    spark = createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    String script =
+        """
+        BEGIN
+          INSERT INTO t WITH ('writer-id' = 'job', 'batch-number' = '1') VALUES (1);
+          IF true THEN
+            INSERT INTO t WITH ('writer-id' = 'job', 'batch-number' = '2') SELECT 2;
+          END IF;
+          INSERT INTO t VALUES (3);
+        END
+        """;
+    runSql("SET spark.sql.scripting.enabled=true", script, script);
+    spark.table("t").createOrReplaceTempView("v");
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "BEGIN INSERT INTO t VALUES (4); INSERT OVERWRITE v WITH (replaceWhere 'id = 5') VALUES (5); END"))
+        .hasMessageContaining("require the connector's jar");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1", "2", "3", "3", "4");
+  }
+
+  @Test
+  void recognizesRerunAfterAddColumnWithoutTheExtension() throws Exception {
+    spark = createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    runBatch(1, "INSERT INTO t SELECT 1");
+    runSql("ALTER TABLE t ADD COLUMN tag STRING");
+    KnownBugs.expectFailure(
+        "reports-rerun-after-add-column-fails",
+        () ->
+            assertThatCode(() -> runBatch(1, "INSERT INTO t SELECT 1")).doesNotThrowAnyException());
+    assertThat(queryRows("TABLE t")).containsExactly("1,null");
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.tablelog.spark.convert.Seqs;
 import java.util.List;
@@ -19,12 +20,12 @@ import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.SingleStatement;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.catalyst.trees.Origin;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.Some;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.jdk.javaapi.OptionConverters;
 
 /** Reads the plans of INSERT statements and of DataFrame writes. */
 public final class WriteStatements {
@@ -141,12 +142,15 @@ public final class WriteStatements {
    * them or use those of another reference to the table, unless the connector's rules prevent that.
    */
   static void checkAgainstSqlText(LogicalPlan statement, Map<String, String> options) {
-    listWrites(statement).stream()
-        .flatMap(WriteStatements::listNodes)
-        .flatMap(node -> OptionConverters.toJava(node.origin().sqlText()).stream())
-        .distinct()
-        .filter(INSERT_WITH.asPredicate())
-        .flatMap(text -> listWrites(parseStatement(text)).stream())
+    Map<String, List<Origin>> originsByText =
+        listWrites(statement).stream()
+            .flatMap(WriteStatements::listNodes)
+            .map(LogicalPlan::origin)
+            .filter(origin -> origin.sqlText().isDefined())
+            .collect(groupingBy(origin -> origin.sqlText().get()));
+    originsByText.entrySet().stream()
+        .filter(entry -> INSERT_WITH.matcher(entry.getKey()).find())
+        .flatMap(entry -> selectWrites(parseStatement(entry.getKey()), entry.getValue()).stream())
         .forEach(
             write -> {
               UnresolvedRelation target = findParsedTarget(write).orElseThrow();
@@ -155,6 +159,35 @@ public final class WriteStatements {
                   "The WITH options of this INSERT require the connector's jar when Spark starts; pass the jar at start, or use a DataFrame write");
               checkPartitionClause(write, options);
             });
+  }
+
+  /**
+   * Returns the writes of a script's statements that contain {@code origins}, or else all writes.
+   */
+  private static List<LogicalPlan> selectWrites(LogicalPlan parsed, List<Origin> origins) {
+    List<LogicalPlan> writes =
+        listScriptStatements(parsed)
+            .filter(
+                statement ->
+                    origins.stream().anyMatch(origin -> containsOrigin(statement.origin(), origin)))
+            .flatMap(statement -> listWrites(statement).stream())
+            .toList();
+    return writes.isEmpty() ? listWrites(parsed) : writes;
+  }
+
+  private static Stream<LogicalPlan> listScriptStatements(LogicalPlan plan) {
+    return plan instanceof SingleStatement
+        ? Stream.of(plan)
+        : Seqs.stream(plan.children()).flatMap(WriteStatements::listScriptStatements);
+  }
+
+  private static boolean containsOrigin(Origin outer, Origin inner) {
+    return inner
+        .startIndex()
+        .exists(
+            index ->
+                outer.startIndex().exists(start -> (int) start <= (int) index)
+                    && outer.stopIndex().exists(stop -> (int) index <= (int) stop));
   }
 
   private static LogicalPlan parseStatement(String text) {
