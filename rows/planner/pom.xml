@@ -31,5 +31,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tablelog.testing</groupId>
+      <artifactId>tablelog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

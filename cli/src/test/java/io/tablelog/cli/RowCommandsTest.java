@@ -3,6 +3,7 @@ package io.tablelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,6 +140,23 @@ class RowCommandsTest {
                 "\"a.b c\"=y"))
         .contains("x bigint, y string");
     assertThat(runner.runJson("describe", "t").findValuesAsText("k=1")).containsExactly("v");
+  }
+
+  @Test
+  void neverShiftsTimestampPartitionOfAnotherTimeZone() throws Exception {
+    // Spark gives this name to 14:00 UTC in the time zone America/New_York.
+    Path partition =
+        Files.createDirectories(directory.resolve("lake/start=2026-05-05 10%3A00%3A00"));
+    Files.copy(
+        Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
+        partition.resolve("0.parquet"));
+    runner.runText(
+        "create", "u", "--schema", "v timestamp, start timestamp", "--partition-by", "start");
+    runner.runText("import", "u", directory.resolve("lake").toString());
+    String timestamp = runner.runJson("query", "FROM u").get(0).get("start").asText();
+    assertThat(timestamp).startsWith("2026-05-05");
+    KnownBugs.expectFailure(
+        "spark-import-shifts-timestamp-partition", () -> assertThat(timestamp).contains("14:00"));
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.testing.KnownBugs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.sql.SparkSession;
@@ -526,5 +528,22 @@ class RowChangeTest extends SparkFixture {
             "CALL lake.system.compact('u', condition => 'p = 1', sort_by => 'id', rewrite_all => true)"));
     runSql("DELETE FROM u WHERE run_hook(_pos) = 0 AND id IN (0, 3)");
     assertThat(queryRows("SELECT id FROM u")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void appliesTheSeedOfADataFrameFunction() throws Exception {
+    List<String> tokens = new ArrayList<>();
+    for (int run = 0; run < 2; run++) {
+      spark
+          .range(1, 2)
+          .as("s")
+          .mergeInto("t", functions.expr("t.id = s.id"))
+          .whenMatched()
+          .update(new Map1<>("v", functions.uuid(functions.lit(7L))))
+          .merge();
+      tokens.addAll(queryRows("SELECT v FROM t WHERE id = 1"));
+    }
+    KnownBugs.expectFailure(
+        "merge-seeded-uuid-accepted", () -> assertThat(tokens.get(1)).isEqualTo(tokens.get(0)));
   }
 }

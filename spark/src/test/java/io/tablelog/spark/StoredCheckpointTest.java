@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.SourceIdMismatchException;
+import io.tablelog.testing.KnownBugs;
 import java.io.File;
 import java.nio.file.Files;
 import java.util.List;
@@ -158,5 +159,13 @@ class StoredCheckpointTest extends SparkFixture {
         new File("src/test/resources/fixtures/checkpoints-" + formatVersion + ".zip"),
         directory.toFile());
     return new CheckpointFixture(spark, directory);
+  }
+
+  @Test
+  void refusesNewCheckpointOfQueryThatStoredNoFingerprint() throws Exception {
+    CheckpointFixture streams = extractFixture();
+    KnownBugs.expectFailure(
+        "spark-stream-without-fingerprint-doubles-rows",
+        () -> assertThatThrownBy(() -> streams.runStream("default_id", "new")));
   }
 }

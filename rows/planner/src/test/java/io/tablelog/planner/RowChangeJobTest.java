@@ -16,6 +16,8 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.engine.Statement;
+import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +29,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -90,6 +93,43 @@ class RowChangeJobTest {
                     Comparator.comparing(file -> Path.of(file.getPhysicalPath()).getFileName())))
         .extracting(DataFile::getLiveRowCount)
         .containsExactly(20L, 180L);
+  }
+
+  @Test
+  void runsAgainIfCompactionDirectlyPrecedesALayoutDependentCommit() throws Exception {
+    table.appendRows(createRows(0, 10));
+    MergeEngine engine =
+        table.createEngine(Merge.createUpsert(createRows(50, 51)), -1, Integer.MAX_VALUE, false);
+    Statement insertion =
+        new MergeStatement(engine, EXECUTION, Predicates.alwaysTrue(), round -> {});
+    AtomicInteger layoutCheckCount = new AtomicInteger();
+    // The second layout check follows the last read of the log, and precedes the commit.
+    Statement layoutDependent =
+        Reflection.newProxy(
+            Statement.class,
+            (proxy, method, arguments) -> {
+              if (!method.getName().equals("dependsOnFileLayout")) {
+                return method.invoke(insertion, arguments);
+              }
+              if (layoutCheckCount.incrementAndGet() == 2) {
+                table.compactFiles(new Random(1), 1);
+              }
+              return true;
+            });
+    AtomicInteger runCount = new AtomicInteger();
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            NO_DELAYS,
+            transaction -> {
+              runCount.incrementAndGet();
+              return layoutDependent;
+            });
+    long initialVersion = table.getTable().getSnapshot().getVersion();
+    assertThat(job.commitWithoutBatchId().version()).isEqualTo(initialVersion + 2);
+    KnownBugs.expectFailure(
+        "merge-file-column-stale-after-compaction", () -> assertThat(runCount).hasValue(2));
   }
 
   @Test
