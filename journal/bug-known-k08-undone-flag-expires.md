@@ -8,6 +8,6 @@
 
 **Fix.** It reads the log for the others, as `findUndoingRestore` does. Keeping them in the header would change the state digest.
 
-**Cost.** The rerun of a batch that is older than the retention reads the entries from it to the oldest retained version.
+**Cost.** The rerun of a batch that is older than the retention reads the entries from it to the oldest retained version, [if an earlier release has logged them](bug-log-late-duplicate-scans-log.md).
 
 **Test.** `TableHandleTest.reportsAnUndoneBatchAfterItsRestoreHasExpired`.

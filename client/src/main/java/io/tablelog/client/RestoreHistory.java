@@ -38,7 +38,10 @@ final class RestoreHistory {
       TableSession session, long commitVersion) {
     RestoreHistory history = new RestoreHistory(commitVersion);
     return session
-        .sendRead(ReadRequest.newBuilder().setIncludesRestores(true))
+        .sendRead(
+            ReadRequest.newBuilder()
+                .setIncludesRestores(true)
+                .setRestoresAfterVersion(commitVersion))
         .thenCompose(head -> history.loadRestores(session, head))
         .thenApply(unused -> history.followRestores());
   }
@@ -48,7 +51,12 @@ final class RestoreHistory {
       TableService service, String table, long commitVersion) {
     RestoreHistory history = new RestoreHistory(commitVersion);
     return service
-        .readSnapshot(ReadRequest.newBuilder().setTable(table).setIncludesRestores(true).build())
+        .readSnapshot(
+            ReadRequest.newBuilder()
+                .setTable(table)
+                .setIncludesRestores(true)
+                .setRestoresAfterVersion(commitVersion)
+                .build())
         .thenCompose(head -> history.collectRestores(service, table, head))
         .thenApply(unused -> history.followRestores());
   }

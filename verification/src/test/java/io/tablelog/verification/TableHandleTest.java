@@ -101,6 +101,29 @@ class TableHandleTest extends ScenarioTest {
     }
   }
 
+  @Test
+  void findsExpiredRestoresWithoutReadingTheEntriesBetweenThem() {
+    cluster.checkpointObjectCount = 64;
+    CheckedTable table = openTable();
+    List<BatchId> batches = List.of(createBatchId(), createBatchId());
+    batches.forEach(batch -> loop.awaitResult(table.appendRows(batch, createRows("a"))));
+    for (int index = 0; index < 900; index++) {
+      if (index == 300 || index == 600) {
+        loop.awaitResult(table.table.restoreVersion(index / 300, createBatchId()));
+      }
+      loop.awaitResult(table.table.commitFiles(List.of(), createBatchId()));
+    }
+    loop.advanceTime(Duration.ofMinutes(1));
+    runCleanup(NO_RETENTION);
+    CheckedTable reader = openTable();
+    storage.requestCounts.clear();
+
+    assertThat(batches)
+        .map(batch -> loop.awaitResult(reader.table.findDuplicate(batch, "append")).orElseThrow())
+        .containsExactly(new Committed(2, true, false), new Committed(3, true, true));
+    assertThat(storage.requestCounts.size()).isLessThan(300);
+  }
+
   private void appendForMinutes(CheckedTable table, int minuteCount) {
     for (int index = 0; index < 6 * minuteCount; index++) {
       loop.advanceTime(Duration.ofSeconds(10));

@@ -7,6 +7,7 @@ import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.InboxOffer;
 import io.tablelog.core.format.InboxReceipt;
@@ -123,6 +124,12 @@ final class Round {
             object.getTimestampMs() < state.position().timestampMs()
                 ? object.getSequence()
                 : state.position().timeReversalSequence())
+        .setRestoreBoundVersion(
+            entries.stream()
+                .filter(entry -> entry.getData().getKind() == DataChange.Kind.RESTORE)
+                .mapToLong(Entry::getVersion)
+                .max()
+                .orElse(state.position().restoreBoundVersion()))
         .setAttemptId(attemptId)
         .setPreviousChecksum(state.position().checksum())
         .setWriterAddress(writerAddress)

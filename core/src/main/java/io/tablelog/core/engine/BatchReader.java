@@ -4,21 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
-import io.tablelog.core.format.DataChange;
-import io.tablelog.core.format.Entry;
-import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
-import io.tablelog.core.message.RestoreList;
-import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.TableState;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the parts of a read request that tell a resumed job what became of its batches. */
 final class BatchReader {
-  private static final int READ_CONCURRENCY = 16;
 
   private BatchReader() {}
 
@@ -31,7 +25,9 @@ final class BatchReader {
                 state, BatchScopes.resolveKey(request.getBatch(), state.getHeader()), response)
             : completedFuture(null);
     return request.getIncludesRestores()
-        ? added.thenCompose(unused -> listRestores(state, log)).thenAccept(response::setRestores)
+        ? added
+            .thenCompose(unused -> RestoreSearch.listRestores(request, state, log))
+            .thenAccept(response::setRestores)
         : added;
   }
 
@@ -57,28 +53,6 @@ final class BatchReader {
               if (found != null) {
                 response.setBatch(found);
               }
-            });
-  }
-
-  private static CompletableFuture<RestoreList> listRestores(TableState state, LogReader log) {
-    RestoreList.Builder list =
-        RestoreList.newBuilder()
-            .setAfterVersion(
-                state.getHeader().getCleanupProgress().getDeletedThrough().getVersion());
-    return Futures.mapConcurrently(
-            state.getHeader().getRestoreSequencesList(), READ_CONCURRENCY, log::readFile)
-        .thenApply(
-            files -> {
-              for (LogFile file : files) {
-                for (Entry entry : file.getEntries()) {
-                  if (entry.getData().getKind() == DataChange.Kind.RESTORE) {
-                    list.addRestoresBuilder()
-                        .setVersion(entry.getVersion())
-                        .setRestoredVersion(entry.getData().getRestoredVersion());
-                  }
-                }
-              }
-              return list.build();
             });
   }
 }

@@ -12,8 +12,9 @@ public record LogPosition(
     long checksum,
     long timestampMs,
     long timeReversalSequence,
+    long restoreBoundVersion,
     String writerAddress) {
-  static final LogPosition START = new LogPosition(0, 0, 0, 0, "");
+  static final LogPosition START = new LogPosition(0, 0, 0, 0, 0, "");
 
   public static LogPosition of(LogFile file) {
     return new LogPosition(
@@ -21,6 +22,9 @@ public record LogPosition(
         file.checksum(),
         file.body().getTimestampMs(),
         file.body().getTimeReversalSequence(),
+        file.body().hasRestoreBoundVersion()
+            ? file.body().getRestoreBoundVersion()
+            : file.body().getVersion(),
         file.body().getWriterAddress());
   }
 }
