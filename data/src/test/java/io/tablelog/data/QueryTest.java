@@ -1,6 +1,7 @@
 package io.tablelog.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
@@ -9,6 +10,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
@@ -16,6 +18,7 @@ import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.sql.Condition;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.testing.KnownBugs;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -272,6 +275,49 @@ class QueryTest extends WarehouseTest {
         .containsExactly(List.of(4));
     engine.deleteRows(table, "code::INT = 9").commitWithoutBatchId();
     assertThat(readTable()).containsExactly("1|7", "4|10");
+  }
+
+  @Test
+  void castsNoStructMemberOfDeletedRow() throws Exception {
+    Table table =
+        createTable(
+            "id int, a struct<zip string, b struct<zip string>>, l list<struct<zip string>>");
+    appendFile(
+        table,
+        writeParquet(
+            "rows.parquet",
+            "SELECT id, {zip: zip, b: {zip: zip}} AS a, [{zip: zip}] AS l FROM (VALUES (1, '7'), (2, 'secret'), (3, '9'), (4, '10')) v(id, zip) UNION ALL SELECT 5, NULL, NULL"));
+    engine.deleteRows(table, "id = 2").commitWithoutBatchId();
+    assertThat(listFiles(table).get(0).getDeletedRowCount()).isEqualTo(1);
+    table.alterTable(
+        SchemaChange.addColumn("added", Schema.parseText("s struct<x int>").getField("s").type()));
+
+    assertThat(queryRows("SELECT max(a.zip::INT), min(a.b.zip::INT), max(l[1].zip::INT) FROM t"))
+        .containsExactly(List.of(10, 7, 10));
+    assertThat(queryRows("SELECT id FROM t WHERE a.zip::INT > 9")).containsExactly(List.of(4));
+    assertThat(queryRows("SELECT id FROM t WHERE a IS NULL AND added IS NULL AND added.x IS NULL"))
+        .containsExactly(List.of(5));
+    engine.deleteRows(table, "a.zip::INT = 9").commitWithoutBatchId();
+    assertThat(queryRows("SELECT id FROM t ORDER BY id"))
+        .containsExactly(List.of(1), List.of(4), List.of(5));
+  }
+
+  @Test
+  void evaluatesNoFailingFunctionOnDeletedRow() throws Exception {
+    Table table = createTable("id int, day date, v string");
+    appendFile(
+        table,
+        writeFile(
+            "rows.csv",
+            "id,day,v\n1,9999-12-31,xx\n2,2024-01-01,x\n3,2024-01-02,y\n4,2024-01-03,z\n"));
+    engine.deleteRows(table, "id = 1").commitWithoutBatchId();
+    for (String condition : List.of("epoch_ns(day) > 0", "'a' LIKE 'a' ESCAPE v")) {
+      KnownBugs.expectFailure(
+          "rows-deleted-row-struct-cast-evaluated",
+          () ->
+              assertThatCode(() -> queryRows("SELECT count(*) FROM t WHERE " + condition))
+                  .doesNotThrowAnyException());
+    }
   }
 
   @Test

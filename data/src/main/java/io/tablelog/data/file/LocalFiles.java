@@ -11,6 +11,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.engine.Database;
@@ -121,10 +122,13 @@ public final class LocalFiles implements AutoCloseable {
    * the view, or DuckDB would evaluate its filters on deleted rows, where they can fail.
    */
   public static void createView(Session session, String name, String rows, List<DataFile> files) {
-    boolean hasDeletedRows = files.stream().anyMatch(file -> file.getDeletedRowCount() > 0);
     session.executeSql(
         "CREATE OR REPLACE TEMP %s VIEW %s AS %s"
-            .formatted(hasDeletedRows ? "SECURE" : "", quoteName(name), rows));
+            .formatted(hasDeletedRows(files) ? "SECURE" : "", quoteName(name), rows));
+  }
+
+  private static boolean hasDeletedRows(List<DataFile> files) {
+    return files.stream().anyMatch(file -> file.getDeletedRowCount() > 0);
   }
 
   private String unionScans(
@@ -180,6 +184,10 @@ public final class LocalFiles implements AutoCloseable {
     Optional<String> stored =
         new ColumnProjection(scope.definition(), layout.hasFieldIds())
             .projectColumn(layout.root(), layout.misleadingIndexes(), field);
+    if (field.type() instanceof StructType && hasDeletedRows(files)) {
+      // DuckDB pushes the cast of a struct member through a secure view, below the anti-join.
+      stored = stored.map("__internal_barrier(%s)"::formatted);
+    }
     if (stored.isPresent() || partitionIndex < 0) {
       return stored.orElse(Sql.formatNull(field.type()));
     }
