@@ -144,4 +144,25 @@ class NumberConversionTest extends WarehouseTest {
     engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
     assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(1));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          day = '2026-01-01 12:00' | day = '2026-01-02 00:00:00'
+          day IN ('2026-01-01T00:00:01Z') | day IN ('2026-01-02T00:00:00Z', '2026-01-03')
+          day >= '2026-01-01 12:00' | day >= TIMESTAMP '2026-01-01 12:00'
+          """)
+  void refusesComparisonThatWouldDropTimeOfDay(String lossyCondition, String exactCondition)
+      throws IOException {
+    Table table = createTable("day date");
+    appendFile(table, writeFile("rows.csv", "day\n2026-01-01\n2026-01-02\n"));
+    assertThatThrownBy(engine.deleteRows(table, lossyCondition)::commitWithoutBatchId)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("time of day");
+    engine.deleteRows(table, exactCondition).commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("2026-01-01");
+  }
 }

@@ -42,9 +42,22 @@ record ComparisonRules(Session session, Schema schema) {
   private void checkOperand(Field column, JsonNode operand) {
     if (operand.path("subquery_type").asText().equals("SCALAR")) {
       checkSubqueryColumn(column, operand, 0);
+    } else if (column.type() == PrimitiveType.DATE) {
+      checkDateLiteral(column, operand.at("/literal/text").asText());
     } else {
       checkLiteral(column, operand.path("literal"));
     }
+  }
+
+  private void checkDateLiteral(Field column, String text) {
+    String query =
+        "SELECT 'truncated' WHERE TRY_CAST(%1$s AS TIMESTAMP) <> TRY_CAST(%1$s AS DATE)"
+            .formatted(Sql.quoteText(text));
+    checkArgument(
+        !text.contains(":") || session.queryTexts(query).isEmpty(),
+        "Column '%s' is compared with the string '%s', whose time of day would be dropped; remove the time, or write TIMESTAMP before the string",
+        column,
+        text);
   }
 
   private static void checkLiteral(Field column, JsonNode literal) {
