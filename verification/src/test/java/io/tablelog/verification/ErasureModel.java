@@ -139,9 +139,17 @@ final class ErasureModel {
         files.size() == version.files().size()
             && files.stream()
                 .allMatch(
-                    file -> version.hasFile(file) && (hasLostBaseline || !file.omitsStatistics())),
+                    file ->
+                        version.hasFile(file)
+                            && (!file.omitsStatistics() || mayHaveLostStatistics(file))),
         "erasure: the baseline differs from its version",
         number);
+  }
+
+  /** The checkpoint from which a repair starts has the statistics of each file that stayed live. */
+  private boolean mayHaveLostStatistics(DataFile file) {
+    return hasLostBaseline
+        && versions.stream().skip(baselineVersion).anyMatch(later -> !later.hasFile(file));
   }
 
   private void checkRedaction(int sequence) {

@@ -6,6 +6,8 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
@@ -126,15 +128,63 @@ class RetentionTest extends ScenarioTest {
     DataFile file = appendAndClose("a");
     deleteRows("a");
     Cluster.Client cleaner = startClient();
-    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(CleanupOptions.DEFAULT);
-    pauseAtRequest(
-        cleaner.node(), SimulatedStorage.Request::createsLogObject, Delivery.LOST_REQUEST);
+    CompletableFuture<CleanupResult> pass = startPausedPass(cleaner, CleanupOptions.DEFAULT);
 
     setProperty("retention", "30d");
     cleaner.node().resumeNode();
     loop.awaitResult(pass);
 
     assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT);
+  }
+
+  @Test
+  void keepsAnExportedVersionWhoseRetentionIsRaisedDuringAPurge() {
+    loop.awaitResult(openTable().table.upgradeFormat());
+    setProperty("retention", "0s");
+    DataFile file = appendAndClose("a");
+    CommitRequest.Builder opening = CommitRequest.newBuilder().setTable(Cluster.TABLE);
+    opening.getLeaseHolderBuilder().setKind(LeaseHolder.Kind.EXPORT);
+    opening.getRecordBuilder().getOpenLeaseBuilder().setTimeoutMs(Duration.ofHours(1).toMillis());
+    loop.awaitResult(startClient().service().submitCommit(opening.build()));
+    deleteRows("a");
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass =
+        startPausedPass(cleaner, CleanupOptions.DEFAULT.withErasesNow(true));
+
+    setProperty("retention", "30d");
+    cleaner.node().resumeNode();
+    loop.awaitResult(pass);
+
+    assertThat(hasObject(file)).isTrue();
+    assertThat(loop.awaitResult(cleaner.getEngine().confirmHead()).getLeases().values())
+        .anyMatch(lease -> lease.getHolder().getKind() == LeaseHolder.Kind.EXPORT);
+    assertDeletedAfterAMonth(file, CleanupOptions.DEFAULT);
+  }
+
+  @Test
+  void keepsAVersionWhoseStoredRetentionIsRaisedDuringThePass() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    loop.advanceTime(Duration.ofDays(8));
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = startPausedPass(cleaner, CleanupOptions.DEFAULT);
+
+    runCleanup(CleanupOptions.DEFAULT.withRetention(MONTH));
+    cleaner.node().resumeNode();
+    loop.awaitResult(pass);
+    assertThat(hasObject(file)).isTrue();
+
+    loop.advanceTime(MONTH);
+    runCleanup(CleanupOptions.DEFAULT);
+    assertThat(hasObject(file)).isFalse();
+  }
+
+  private CompletableFuture<CleanupResult> startPausedPass(
+      Cluster.Client cleaner, CleanupOptions options) {
+    CompletableFuture<CleanupResult> pass = cleaner.runCleanup(options);
+    pauseAtRequest(
+        cleaner.node(), SimulatedStorage.Request::createsLogObject, Delivery.LOST_REQUEST);
+    return pass;
   }
 
   private ErasureBacklog readBacklog() {

@@ -7,7 +7,6 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.Retention;
-import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -182,7 +181,7 @@ public final class Cleaner {
                 decision.isEmpty() || context.options().dryRun()
                     ? completedFuture(
                         new CleanupSnapshot(state, decision.orElse(current), assumedClosedLeases))
-                    : commitRetention(decision.get(), state.getHeader().getDefinitionVersion()));
+                    : commitRetention(decision.get(), policy));
   }
 
   /**
@@ -190,12 +189,10 @@ public final class Cleaner {
    * afterwards. That head also has every restore that the decision did not exclude.
    */
   private CompletableFuture<CleanupSnapshot> commitRetention(
-      Retention decision, long definitionVersion) {
+      Retention decision, RetentionPolicy policy) {
     return context
         .commitRequest(
-            CommitRequest.newBuilder()
-                .setRecord(LogRecord.newBuilder().setRetain(decision))
-                .setRequiredDefinitionVersion(definitionVersion))
+            policy.conditions().toBuilder().setRecord(LogRecord.newBuilder().setRetain(decision)))
         .thenCompose(accepted -> CleanupSnapshot.readHead(engine));
   }
 

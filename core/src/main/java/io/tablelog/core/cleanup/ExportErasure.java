@@ -8,6 +8,7 @@ import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.TableState;
@@ -17,12 +18,19 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Erases the Iceberg exports of the versions before {@code version}, whose manifests hold bounds.
+ *
+ * @param conditions the request to which each record is added
  */
-record ExportErasure(CleanupContext context, long version) {
+record ExportErasure(CleanupContext context, long version, CommitRequest conditions) {
   /**
    * Upload 1 of an export's lease has its newest snapshots, and upload v + 1 those of version v.
    */
   private static final long FIRST_VERSION_UPLOAD = 2;
+
+  /** Creates an erasure for versions whose expiry has been committed. */
+  ExportErasure(CleanupContext context, long version) {
+    this(context, version, CommitRequest.getDefaultInstance());
+  }
 
   /**
    * Revokes the exports that only their own leases keep from being erased, and yields the head.
@@ -43,7 +51,9 @@ record ExportErasure(CleanupContext context, long version) {
                 BaselinePublisher.findErasedVersion(
                         context.engine().getLog(), Math.max(1, retention.getSequence()))
                     .thenApply(version -> Math.min(version, retention.getVersion())))
-        .thenCompose(version -> new ExportErasure(context, version).revokeExports(head));
+        .thenCompose(
+            version ->
+                new ExportErasure(context, version, policy.conditions()).revokeExports(head));
   }
 
   /**
@@ -119,7 +129,10 @@ record ExportErasure(CleanupContext context, long version) {
       TableState head, List<LogRecord.Builder> records) {
     return records.isEmpty()
         ? completedFuture(head)
-        : Futures.mapConcurrently(records, CleanupContext.CONCURRENCY, context::commitRecord)
+        : Futures.mapConcurrently(
+                records,
+                CleanupContext.CONCURRENCY,
+                record -> context.commitRequest(conditions.toBuilder().setRecord(record)))
             .thenCompose(unused -> context.engine().confirmHead());
   }
 

@@ -1,6 +1,7 @@
 package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
@@ -9,6 +10,7 @@ import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
@@ -16,13 +18,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Finds the oldest version that the retention period or a lease's pin still protects. */
+/**
+ * Finds the oldest version that the retention period or a lease's pin still protects.
+ *
+ * @param conditions a request without a record, which is refused once this policy is outdated
+ */
 record RetentionPolicy(
     LogReader log,
     DroppedIncarnations dropped,
     StoreClock clock,
     ErasureSchedule schedule,
-    Function<TableDefinitionProto, Duration> resolveRetention) {
+    Function<TableDefinitionProto, Duration> resolveRetention,
+    CommitRequest conditions) {
   /**
    * Returns the policy of a pass over {@code state}, and stores a retention that the pass chooses.
    * Fails with {@link IllegalArgumentException} if that is shorter than the table's property.
@@ -39,7 +46,7 @@ record RetentionPolicy(
             .filter(unused -> !options.dryRun())
             .orElse(Duration.ZERO);
     return StoredRetention.readRetention(engine.getStore())
-        .thenCompose(stored -> stored.raisePeriod(engine.getStore(), chosenPeriod))
+        .thenCompose(stored -> storePeriod(context, stored, chosenPeriod))
         .thenCombine(
             dropped.findLastDefinition(state.getHeader()),
             (stored, definition) ->
@@ -48,7 +55,37 @@ record RetentionPolicy(
                     dropped,
                     new StoreClock(context, state.getSequence()),
                     options.resolveSchedule(definition, stored),
-                    last -> options.resolveRetention(last, stored)));
+                    last -> options.resolveRetention(last, stored),
+                    createConditions(options, state, stored)));
+  }
+
+  /** An explicit retention repeats the barrier, because an earlier pass may have died before it. */
+  private static CompletableFuture<StoredRetention> storePeriod(
+      CleanupContext context, StoredRetention stored, Duration chosenPeriod) {
+    Duration effectivePeriod =
+        context.options().retention().isPresent()
+            ? CleanupOptions.DEFAULT_RETENTION
+            : stored.period();
+    if (MILLISECONDS.convert(chosenPeriod) <= effectivePeriod.toMillis()) {
+      return completedFuture(stored);
+    }
+    return stored
+        .raisePeriod(context.engine().getStore(), chosenPeriod)
+        .thenCompose(
+            raised ->
+                StoredRetention.commitBarrier(context.committer(), context.tableName())
+                    .thenApply(unused -> raised));
+  }
+
+  private static CommitRequest createConditions(
+      CleanupOptions options, TableState state, StoredRetention stored) {
+    CommitRequest.Builder conditions =
+        CommitRequest.newBuilder()
+            .setRequiredDefinitionVersion(state.getHeader().getDefinitionVersion());
+    if (options.retention().isEmpty()) {
+      conditions.setRequiredRetentionObjectCount(stored.objectCount());
+    }
+    return conditions.build();
   }
 
   /** Returns a decision that advances the retention of {@code state}, if one is due. */

@@ -1,10 +1,15 @@
 package io.tablelog.core.cleanup;
 
+import static com.google.common.base.Preconditions.checkState;
+import static io.tablelog.core.log.RetentionObjects.KEY_PREFIX;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
+import io.tablelog.core.log.RetentionObjects;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,7 +25,6 @@ import java.util.stream.Stream;
  * @param objectCount how often the period has been increased
  */
 public record StoredRetention(int objectCount, Duration period) {
-  private static final String KEY_PREFIX = "retention_";
   private static final StoredRetention INITIAL =
       new StoredRetention(0, CleanupOptions.DEFAULT_RETENTION);
 
@@ -60,7 +64,10 @@ public record StoredRetention(int objectCount, Duration period) {
         damage -> completedFuture(Optional.ofNullable(damage.getMessage())));
   }
 
-  /** Stores {@code chosenPeriod} unless the stored period is at least as long. */
+  /**
+   * Stores {@code chosenPeriod} unless the stored period is at least as long. An increase needs
+   * {@link #commitBarrier} next.
+   */
   public CompletableFuture<StoredRetention> raisePeriod(ObjectStore store, Duration chosenPeriod) {
     long chosenMs = TimeUnit.MILLISECONDS.convert(chosenPeriod);
     if (chosenMs <= period.toMillis()) {
@@ -70,6 +77,23 @@ public record StoredRetention(int objectCount, Duration period) {
         .createIfAbsent(getSuccessorKey(), Long.toString(chosenMs).getBytes(US_ASCII))
         .thenCompose(result -> readSuccessors(store))
         .thenCompose(stored -> stored.raisePeriod(store, chosenPeriod));
+  }
+
+  /** Completes when no decision that ignores the stored period can land any more. */
+  public static CompletableFuture<Void> commitBarrier(TableService committer, String tableName) {
+    return committer
+        .submitCommit(
+            CommitRequest.newBuilder()
+                .setTable(tableName)
+                .setRecord(RetentionObjects.BARRIER)
+                .build())
+        .thenAccept(
+            response ->
+                checkState(
+                    response.hasAccepted(),
+                    "Table %s did not accept the retention barrier: %s",
+                    tableName,
+                    response));
   }
 
   private CompletableFuture<StoredRetention> readSuccessors(ObjectStore store) {
@@ -93,6 +117,6 @@ public record StoredRetention(int objectCount, Duration period) {
   }
 
   private String getSuccessorKey() {
-    return KEY_PREFIX + (objectCount + 1);
+    return RetentionObjects.getSuccessorKey(objectCount);
   }
 }

@@ -116,6 +116,10 @@ final class Additions {
 
   private void addFile(DataFile file, String path, @Nullable DataFile replaced) {
     requireCondition(
+        change.getKind() != DataChange.Kind.RESTORE || !file.omitsStatistics(),
+        "%s cannot be restored, because its description omits statistics, as after the repair of a baseline. Overwrite the table with a query on that version instead",
+        file);
+    requireCondition(
         !file.omitsStatistics(),
         "%s cannot be added, because its description omits statistics",
         file);

@@ -22,6 +22,7 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.part.PartStore;
@@ -96,7 +97,8 @@ public final class HistoryChecker {
   CompletableFuture<Result> checkHistory(
       CommitRequest request, LoadedCommit commit, @Nullable Result previous) {
     if (commit.record().hasRetain()) {
-      return checkRetention(commit.record().getRetain());
+      return checkRetention(commit.record().getRetain())
+          .thenCompose(result -> checkStoredRetention(request, result));
     }
     if (commit.record().hasPublishBaseline()) {
       return checkBaseline(commit.record().getPublishBaseline());
@@ -149,6 +151,30 @@ public final class HistoryChecker {
                               retention.getVersion());
                           return new Result(state.getSequence(), state.getVersion(), null);
                         }));
+  }
+
+  /**
+   * Runs after {@code result} has read the head, so it finds each increase with a barrier there.
+   */
+  private CompletableFuture<Result> checkStoredRetention(CommitRequest request, Result result) {
+    if (!request.hasRequiredRetentionObjectCount()) {
+      return completedFuture(result);
+    }
+    String key = RetentionObjects.getSuccessorKey(request.getRequiredRetentionObjectCount());
+    return parts
+        .getObjectStore()
+        .getObject(key)
+        .thenApply(
+            increase ->
+                increase.isEmpty()
+                    ? result
+                    : new Result(
+                        result.sequence(),
+                        result.version(),
+                        Refusals.createRefusal(
+                            Refusal.Reason.SUPERSEDED,
+                            "Object %s has raised the stored retention",
+                            key)));
   }
 
   private CompletableFuture<Result> checkBaseline(Baseline baseline) {

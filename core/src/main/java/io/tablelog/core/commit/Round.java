@@ -20,6 +20,7 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.HoldRequest;
@@ -195,6 +196,11 @@ final class Round {
         return answerHoldRequest(pending, commit, refused.response().getRefusal());
       }
     }
+    if (earlyDecision == null
+        && commit.record().hasRetain()
+        && pending.request.hasRequiredRetentionObjectCount()) {
+      earlyDecision = checkRetentionBarriers(requireNonNull(pending.historyCheck).sequence());
+    }
     if (earlyDecision == null) {
       earlyDecision = checkReservations(pending, commit);
     }
@@ -273,6 +279,20 @@ final class Round {
       }
     }
     return null;
+  }
+
+  /** Postpones a request if the stored retention may have grown after {@code checkedSequence}. */
+  private @Nullable Decision checkRetentionBarriers(long checkedSequence) {
+    if (state.getSequence() - checkedSequence > MAXIMUM_UNCHECKED_OBJECT_COUNT) {
+      return Postponed.NEEDS_PREPARATION;
+    }
+    for (long sequence = checkedSequence + 1; sequence <= state.getSequence(); sequence++) {
+      LogFile file = log.findCached(sequence);
+      if (file == null || file.body().getRecordsList().contains(RetentionObjects.BARRIER)) {
+        return Postponed.NEEDS_PREPARATION;
+      }
+    }
+    return records.contains(RetentionObjects.BARRIER) ? Postponed.NEEDS_NEXT_ROUND : null;
   }
 
   private @Nullable Decision checkReservations(PendingCommit pending, LoadedCommit commit) {

@@ -29,9 +29,10 @@ public final class VersionResolver {
   private static final int MAXIMUM_FALLBACK_COUNT = 3;
 
   /** {@code baseSequence} is where the replay began, also if that is not a published checkpoint. */
-  private record Loaded(TableVersion version, CheckpointReference base, long baseSequence) {
-    Loaded(TableVersion version, TableState origin) {
-      this(version, origin.base().reference(), origin.base().getSequence());
+  private record Loaded(
+      TableVersion version, CheckpointReference base, long baseSequence, Baseline baseline) {
+    Loaded(TableVersion version, TableState origin, Baseline baseline) {
+      this(version, origin.base().reference(), origin.base().getSequence(), baseline);
     }
   }
 
@@ -142,7 +143,8 @@ public final class VersionResolver {
                       .thenCompose(
                           unused -> {
                             if (loaded.base().getSequence() == 0
-                                && loaded.baseSequence() >= log.getBaseline().getSequence()) {
+                                && loaded.baseSequence() >= log.getBaseline().getSequence()
+                                && loaded.baseline().equals(log.getBaseline())) {
                               throw new ServiceException(
                                   ServiceException.Code.INTERNAL, damage.toString(), damage);
                             }
@@ -180,12 +182,13 @@ public final class VersionResolver {
     if (version == baseline.getVersion()) {
       return loader
           .loadWithoutBatches(baseline, baseline.getSequence())
-          .thenApply(state -> new Loaded(state.toVersion(), state));
+          .thenApply(state -> new Loaded(state.toVersion(), state, baseline));
     }
     return loadState(sequence - 1, baseline, replaysLog)
         .thenCombine(
             log.readFile(sequence),
-            (before, file) -> new Loaded(applyThrough(before.toVersion(), file, version), before));
+            (before, file) ->
+                new Loaded(applyThrough(before.toVersion(), file, version), before, baseline));
   }
 
   /** Starts at {@code baseline} wherever erasure has made the state's checkpoint unusable. */

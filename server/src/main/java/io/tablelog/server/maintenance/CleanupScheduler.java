@@ -97,7 +97,7 @@ public final class CleanupScheduler implements AutoCloseable {
             this::startDuePasses);
     schedule
         .retention()
-        .ifPresent(period -> RetentionRecorder.startRecording(pool.getStore(), period));
+        .ifPresent(period -> RetentionRecorder.startRecording(pool.getStore(), pool, period));
   }
 
   /** Returns, by table, the seconds by which the next successful pass is overdue. */

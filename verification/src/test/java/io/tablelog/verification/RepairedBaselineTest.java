@@ -1,0 +1,89 @@
+package io.tablelog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.tablelog.core.checkpoint.Baselines;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.testing.KnownBugs;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Uses a retained version whose lost baseline was replaced at the same sequence. */
+class RepairedBaselineTest extends ScenarioTest {
+  @Test
+  void readsTheVersionInAProcessThatKnowsOnlyTheLostBaseline() {
+    long version = createBaseline();
+    Cluster.Client reader = startClient();
+    loop.awaitResult(reader.getEngine().confirmHead());
+    deleteAndRepairBaseline(version);
+
+    assertThat(scanFiles(reader, version)).hasSize(1);
+  }
+
+  @Test
+  void scansAVersionThatWasLoadedFromTheLostBaseline() {
+    long version = createBaseline();
+    Cluster.Client reader = startClient();
+    loop.awaitResult(reader.service().readSnapshot(createRead(version).build()));
+    deleteAndRepairBaseline(version);
+
+    assertThat(scanFiles(reader, version)).hasSize(1);
+  }
+
+  @Test
+  void restoresTheVersion() throws Exception {
+    long version = createBaseline();
+    deleteAndRepairBaseline(version);
+
+    CompletableFuture<?> restore = openTable().table.restoreVersion(version, createBatchId());
+    loop.runUntil(restore::isDone, Duration.ofMinutes(1));
+
+    KnownBugs.expectFailure(
+        "cleanup-repaired-baseline-refuses-restore", () -> assertThat(restore).isCompleted());
+    assertThat(restore)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("Overwrite the table with a query");
+  }
+
+  private static ReadRequest.Builder createRead(long version) {
+    return ReadRequest.newBuilder()
+        .setTable(Cluster.TABLE)
+        .setCapabilities(TableFormats.CAPABILITIES)
+        .setVersion(version);
+  }
+
+  private List<DataFile> scanFiles(Cluster.Client reader, long version) {
+    ReadRequest scan =
+        createRead(version).setPredicate(BoundPredicate.ALWAYS_TRUE.toProto()).build();
+    return FileList.fromBytes(loop.awaitResult(reader.service().readSnapshot(scan)).getFiles());
+  }
+
+  private long createBaseline() {
+    appendAndClose("a");
+    appendAndClose("b");
+    deleteRows("b");
+    loop.advanceTime(Duration.ofDays(9));
+    deleteRows("a");
+    return runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion();
+  }
+
+  private void deleteAndRepairBaseline(long version) {
+    String prefix = StoredTable.PREFIX + Baselines.KEY_PREFIX;
+    assertThat(storage.listKeys(prefix)).isNotEmpty();
+    storage
+        .objects
+        .deleteObjects(Lists.transform(storage.listKeys(prefix), key -> prefix + key))
+        .join();
+    model.erasure.recordBaselineLoss();
+    assertThat(runCleanup(CleanupOptions.DEFAULT).oldestRetainedVersion()).isEqualTo(version);
+  }
+}
