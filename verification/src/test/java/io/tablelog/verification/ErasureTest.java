@@ -88,6 +88,23 @@ class ErasureTest extends ScenarioTest {
   }
 
   @Test
+  void deletesAStagedListThatArrivesAgainAfterItsRedaction() {
+    cluster.partByteCount = 128;
+    appendAndClose(SECRET);
+    deleteRows(SECRET);
+    String prefix = StoredTable.PREFIX + "metadata/";
+    String key = prefix + storage.listKeys(prefix).get(0);
+    byte[] original = storage.objects.getObject(key).join().orElseThrow().bytes();
+    runCleanup(ERASURE);
+    assertThat(storage.objects.headObject(key).join()).isEmpty();
+    storage.objects.putObject(key, original).join();
+
+    runCleanup(NO_RETENTION.withFullSweep(true));
+
+    assertThat(storage.objects.headObject(key).join()).isEmpty();
+  }
+
+  @Test
   void continuesTheRoundOfAKilledPass() {
     appendAndClose(SECRET);
     deleteRows(SECRET);
