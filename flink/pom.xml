@@ -14,7 +14,9 @@
   <description>The Flink sink.</description>
 
   <properties>
-    <argLine>-Xmx2g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.util=ALL-UNNAMED</argLine>
+    <argLine>-Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m --add-opens=java.base/java.util=ALL-UNNAMED</argLine>
+    <!-- One test JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
     <!-- The shaded jar is compiled against flink.version, and also tested on this version. -->
     <flink.other.version>1.20.3</flink.other.version>
   </properties>
