@@ -1,5 +1,8 @@
 # A new server ran out of heap without a request
 
+**Partly open.** The reproduction, with a heap of 256 MiB, passed once on 4 cores, and then failed in 4 of 4 runs on 8 or 9. Reserving 48 MiB for each load still failed
+in 1 of 3 runs, and was not kept. No test in the build shows the remainder.
+
 Found by model-made directed tests of 9b1592aa.
 
 - **Symptom.** Its worker loaded the log tails of all idle tables, 16 at a time.
