@@ -1,7 +1,8 @@
 # A new server ran out of heap without a request
 
 **Partly open.** The reproduction, with a heap of 256 MiB, passed once on 4 cores, and then failed in 4 of 4 runs on 8 or 9. Reserving 48 MiB for each load still failed
-in 1 of 3 runs, and was not kept. No test in the build shows the remainder.
+in 1 of 3 runs, and was not kept. By reading, a reservation ends with the load, and a table cannot be discarded while
+a request for it is pending, so the states that are in use have no limit. No test in the build shows the remainder.
 
 Found by model-made directed tests of 9b1592aa.
 

@@ -16,6 +16,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,21 @@ class CommitOutcomeTest extends InterceptedFixture {
           .isInstanceOf(IllegalArgumentException.class);
 
       assertThatThrownBy(() -> addFiles(append, "a", 1)).isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void reportsNoDuplicateToAnAppendWithoutOwnFilesWhoseFirstCopyLanded() throws Exception {
+    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
+      commitHandler =
+          request -> pool.submitCommit(request).thenCompose(lost -> pool.submitCommit(request));
+
+      Committed committed = append.commitBatch(BATCH);
+
+      assertThat(committed.version()).isEqualTo(2);
+      KnownBugs.expectFailure(
+          "log-own-commit-reported-as-duplicate",
+          () -> assertThat(committed.duplicate()).isFalse());
     }
   }
 

@@ -13,13 +13,16 @@ import static io.tablelog.core.schema.SchemaChange.renameColumn;
 import static io.tablelog.core.schema.SchemaChange.setProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DefinitionCheckTest extends InterceptedFixture {
@@ -108,6 +111,26 @@ class DefinitionCheckTest extends InterceptedFixture {
 
       assertThatThrownBy(strict::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
       assertThat(tolerant.commitWithoutBatchId().version()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void refusesAReplacementThatLandsJustBeforeAnOldServerGetsTheRequest() throws Exception {
+    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
+      addFiles(append, "a", 1);
+      commitHandler =
+          request ->
+              CompletableFuture.runAsync(() -> other.alterTable(REPLACEMENT))
+                  .thenCompose(
+                      unused ->
+                          pool.submitCommit(
+                              request.toBuilder().clearRequiredDefinitionVersion().build()));
+
+      var conflict =
+          catchThrowableOfType(CommitConflictException.class, append::commitWithoutBatchId);
+
+      KnownBugs.expectFailure(
+          "log-old-server-ignores-definition-check", () -> assertThat(conflict).isNotNull());
     }
   }
 

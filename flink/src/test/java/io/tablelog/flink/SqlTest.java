@@ -336,4 +336,15 @@ class SqlTest extends FlinkFixture {
         "flink-sql-rescale-cannot-map-state",
         () -> assertThat(idsWithoutParallelism).isEqualTo(expected));
   }
+
+  @Test
+  void writesTheInputOfABlindRerunOnce() throws Exception {
+    declareTable(COLUMNS, "");
+
+    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
+    assertIdsBelow(1);
+    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
+
+    KnownBugs.expectFailure("flink-rerun-without-state-appends", () -> assertIdsBelow(1));
+  }
 }

@@ -115,9 +115,14 @@ class SecurityTest extends ServerFixture {
 
     assertThatThrownBy(() -> other.releaseLease(leaseId))
         .isInstanceOf(PermissionDeniedException.class);
-    if (!restartsServer) {
-      assertThatThrownBy(() -> other.renewLease(leaseId))
-          .isInstanceOf(PermissionDeniedException.class);
+    KnownBugs.Check denial =
+        () ->
+            assertThatThrownBy(() -> other.renewLease(leaseId))
+                .isInstanceOf(PermissionDeniedException.class);
+    if (restartsServer) {
+      KnownBugs.expectFailure("known-k31-rotated-token-lease", denial);
+    } else {
+      denial.runCheck();
     }
     openAs("new").loadTable("durable").renewLease(leaseId);
   }

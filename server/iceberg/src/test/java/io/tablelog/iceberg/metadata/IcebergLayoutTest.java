@@ -2,6 +2,7 @@ package io.tablelog.iceberg.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
 
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
@@ -9,6 +10,7 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.testing.KnownBugs;
 import java.time.InstantSource;
 import java.util.List;
 import org.apache.iceberg.TableProperties;
@@ -30,6 +32,38 @@ final class IcebergLayoutTest {
   void aFileOfOnlyNanIsGreaterThanAnyValue() {
     assertThat(mayMatch(createFile(2, 1), Expressions.greaterThan("x", 2.0))).isTrue();
     assertThat(mayMatch(createFile(2, 1), Expressions.isNaN("x"))).isTrue();
+  }
+
+  @Test
+  void mapsImportsWithAFormerPathOfTwoLiveFields() throws Exception {
+    IcebergLayout altered =
+        createLayout(
+            TableDefinition.parseText("x int, a struct<b int>")
+                .applyChanges(
+                    SchemaChange.renameColumn("a", "s"), SchemaChange.renameColumn("x", "a.b")));
+
+    var refusal = catchIllegalArgumentException(() -> altered.createProperties(true));
+
+    KnownBugs.expectFailure(
+        "iceberg-retired-name-fails-every-load", () -> assertThat(refusal).isNull());
+  }
+
+  /** pyiceberg refuses an imported file with a member that the mapping lacks. */
+  @Test
+  void mapsTheMembersOfADroppedStruct() throws Exception {
+    IcebergLayout altered =
+        createLayout(
+            TableDefinition.parseText("x int, s struct<b int>")
+                .applyChanges(SchemaChange.dropColumn("s")));
+
+    NameMapping mapping =
+        NameMappingParser.fromJson(
+            altered.createProperties(true).get(TableProperties.DEFAULT_NAME_MAPPING));
+
+    assertThat(mapping.find("s")).isNotNull();
+    KnownBugs.expectFailure(
+        "iceberg-pyiceberg-dropped-imported-struct",
+        () -> assertThat(mapping.find("s", "b")).isNotNull());
   }
 
   @Test
