@@ -13,6 +13,11 @@
   <artifactId>tablelog-core</artifactId>
   <description>The log, table state, commit loop, checkpoints, leases and cleanup.</description>
 
+  <properties>
+    <!-- One test JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>

@@ -13,6 +13,11 @@
   <artifactId>tablelog-data</artifactId>
   <description>Row-level jobs and SQL queries on embedded DuckDB.</description>
 
+  <properties>
+    <!-- One test JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>

@@ -14,6 +14,8 @@
   <description>The table server.</description>
 
   <properties>
+    <!-- One test JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
     <prometheus.version>1.10.0</prometheus.version>
   </properties>
 

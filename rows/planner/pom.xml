@@ -14,6 +14,11 @@
   <artifactId>tablelog-planner</artifactId>
   <description>Plans merges, updates and deletes for any engine, beside concurrent writers.</description>
 
+  <properties>
+    <!-- One test JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>
