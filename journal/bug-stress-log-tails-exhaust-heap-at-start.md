@@ -1,12 +1,11 @@
-# A new server ran out of heap without a request
+# stress-log-tails-exhaust-heap-at-start
 
-**Partly open.** The reproduction, with a heap of 256 MiB, passed once on 4 cores, and then failed in 4 of 4 runs on 8 or 9. Reserving 48 MiB for each load still failed
-in 1 of 3 runs, and was not kept. By reading, a reservation ends with the load, and a table cannot be discarded while
-a request for it is pending, so the states that are in use have no limit. No test in the build shows the remainder.
-
-Found by model-made directed tests of 9b1592aa.
-
-- **Symptom.** Its worker loaded the log tails of all idle tables, 16 at a time.
-- **Cause.** Neither loaded tails nor loads in progress had a limit across tables, and an idle table never got a checkpoint.
-- **Fix.** Besides [the limit on loaded states](bug-stress-idle-tables-exhaust-server-heap.md), each first load reserves 16 MiB of a fifth of the heap. Over the limit, a server writes a checkpoint of one idle table at a time, so that polls stop reloading its tail. Cost: a heap of 1 GiB loads 12 tables at once.
-- **Test.** `StateMemoryTest.discardsPolledTablesUntilTheyHaveCheckpoints` and `loadsOnlyAsManyTablesAtOnceAsFit`
+- **Found by:** Model-made directed tests of 9b1592aa.
+- **Symptom:** A new server ran out of heap without a client request, because its worker planned all idle tables, 16 at a time.
+- **Cause:** Neither loaded log tails nor loads in progress had a limit across tables, and an idle table never got a checkpoint.
+- **Fix:** Besides [the limit on loaded states](bug-stress-idle-tables-exhaust-server-heap.md), each first load reserves 16 MiB of a fifth of the
+  heap, and over the limit a server checkpoints one idle table at a time. That alone failed on 8 cores, also with 48 MiB: a heap dump showed nine
+  tables that pending reads kept from being discarded. So over the limit, a load also waits for the reads in progress, for up to 5 s.
+- **Cost:** A heap of 1 GiB loads 12 tables at once. The states of tables that are always in use still have no common limit.
+- **Test:** `StateMemoryTest.discardsPolledTablesUntilTheyHaveCheckpoints`, `loadsOnlyAsManyTablesAtOnceAsFit`,
+  `loadsNoTableWhileScansKeepTooManyStates` and `loadsATableAlthoughScansOfOthersNeverEnd`

@@ -28,6 +28,9 @@ final class StateMemory {
   /** The growth between two checks, as a fraction of the limit. A check visits every engine. */
   private static final int CHECKS_PER_LIMIT = 16;
 
+  /** Limits the wait of a load, whose own request may hold the scan memory that a read needs. */
+  static final Duration READ_WAIT_TIMEOUT = Duration.ofSeconds(5);
+
   private record Usage(TableEngine engine, long idleNanos) {}
 
   private final long maxByteCount;
@@ -36,6 +39,7 @@ final class StateMemory {
   private final LoadLimiter loads;
   private final OldStateMemory oldStates;
   private final AtomicLong uncheckedByteCount = new AtomicLong();
+  private volatile boolean mayExceedLimit;
   private CompletableFuture<Void> checkpoint = completedFuture(null);
 
   /** {@code engines} is the pool's concurrent map, from which this object removes engines. */
@@ -54,10 +58,14 @@ final class StateMemory {
     return oldStates;
   }
 
-  /** Starts the first {@code load} of a table once the loads in progress leave room for it. */
+  /** Starts the first {@code load} of a table once other loads and reads leave room for it. */
   CompletableFuture<Void> limitLoad(Supplier<CompletableFuture<Void>> load) {
     return loads.runLoad(
-        new Object(), BYTES_PER_LOAD, LoadPriority.INTERACTIVE, scheduler, urgency -> load.get());
+        new Object(),
+        BYTES_PER_LOAD,
+        LoadPriority.INTERACTIVE,
+        scheduler,
+        urgency -> awaitMemory().thenCompose(unused -> load.get()));
   }
 
   /** Records that an engine's state has grown by {@code byteCount}, which may be negative. */
@@ -65,14 +73,44 @@ final class StateMemory {
     if (byteCount > 0
         && uncheckedByteCount.addAndGet(byteCount) > maxByteCount / CHECKS_PER_LIMIT) {
       uncheckedByteCount.set(0);
+      mayExceedLimit = true;
       scheduler.execute(this::enforceLimit);
     }
+  }
+
+  /**
+   * A table cannot be discarded during a read, so over the limit this waits for the current reads.
+   * It ignores later ones, or busy tables would keep all others from loading.
+   */
+  private CompletableFuture<Void> awaitMemory() {
+    if (mayExceedLimit) {
+      enforceLimit();
+    }
+    if (!mayExceedLimit) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> reads =
+        CompletableFuture.allOf(
+            engines.values().stream()
+                .filter(engine -> engine.estimateStateBytes() > 0)
+                .flatMap(engine -> engine.listPendingReads().stream())
+                .toArray(CompletableFuture<?>[]::new));
+    Scheduler.Cancellable timer =
+        scheduler.scheduleTask(READ_WAIT_TIMEOUT, () -> reads.complete(null));
+    return reads
+        .exceptionally(failure -> null)
+        .thenRun(
+            () -> {
+              timer.cancelTask();
+              enforceLimit();
+            });
   }
 
   /** Frees the least recently used tables first, and their recent versions before any head. */
   private synchronized void enforceLimit() {
     long excessByteCount =
         engines.values().stream().mapToLong(TableEngine::estimateStateBytes).sum() - maxByteCount;
+    mayExceedLimit = excessByteCount > 0;
     if (excessByteCount <= 0) {
       return;
     }
@@ -97,6 +135,7 @@ final class StateMemory {
         excessByteCount -= engine.estimateStateBytes();
       }
     }
+    mayExceedLimit = excessByteCount > 0;
   }
 
   /**

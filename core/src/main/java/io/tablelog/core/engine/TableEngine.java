@@ -36,7 +36,9 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,6 +74,7 @@ public final class TableEngine implements TableBackend {
   private final String serverAddress;
   private final boolean server;
   private final AtomicInteger pendingCount = new AtomicInteger();
+  private final Set<CompletableFuture<?>> pendingReads = ConcurrentHashMap.newKeySet();
   private final AtomicLong reportedByteCount = new AtomicLong();
   private final AtomicBoolean hasStartedIdleCheckpoint = new AtomicBoolean();
   private volatile long lastUseNanos;
@@ -88,7 +91,12 @@ public final class TableEngine implements TableBackend {
     writer = new LogWriter(store, log, resources.storeProbe(), scheduler);
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);
-    probe = new HeadProbe(follower, scheduler, resources.stateMemory()::limitLoad);
+    probe =
+        new HeadProbe(
+            follower,
+            scheduler,
+            load ->
+                resources.stateMemory().limitLoad(() -> load.get().thenRun(this::reportGrowth)));
     versions =
         new VersionResolver(
             follower,
@@ -286,6 +294,10 @@ public final class TableEngine implements TableBackend {
     return awaitCheckpoint();
   }
 
+  List<CompletableFuture<?>> listPendingReads() {
+    return List.copyOf(pendingReads);
+  }
+
   long getLastUseNanos() {
     return lastUseNanos;
   }
@@ -389,9 +401,14 @@ public final class TableEngine implements TableBackend {
     }
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private <T> CompletableFuture<T> serveRead(
       RequestContext context, Function<ReadExecution<T>, CompletableFuture<T>> read) {
-    return serveRequest(() -> ReadExecution.runRead(name, context, resources, read));
+    CompletableFuture<T> response =
+        serveRequest(() -> ReadExecution.runRead(name, context, resources, read));
+    pendingReads.add(response);
+    var unused = response.whenComplete((result, failure) -> pendingReads.remove(response));
+    return response;
   }
 
   private <T> CompletableFuture<T> serveRequest(Supplier<CompletableFuture<T>> operation) {
@@ -405,15 +422,17 @@ public final class TableEngine implements TableBackend {
         .handle(
             (result, failure) -> {
               pendingCount.decrementAndGet();
-              long byteCount = estimateStateBytes();
-              resources
-                  .stateMemory()
-                  .recordGrowth(byteCount - reportedByteCount.getAndSet(byteCount));
+              reportGrowth();
               if (failure != null) {
                 throw translateFailure(Futures.unwrapFailure(failure));
               }
               return result;
             });
+  }
+
+  private void reportGrowth() {
+    long byteCount = estimateStateBytes();
+    resources.stateMemory().recordGrowth(byteCount - reportedByteCount.getAndSet(byteCount));
   }
 
   private static ServiceException translateFailure(Throwable failure) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -14,6 +15,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
+import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.OldStateMemory;
@@ -25,12 +27,14 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.MemoryObjectStore;
@@ -130,6 +134,59 @@ class StateMemoryTest {
     startedLoads.get(0).completeExceptionally(new IllegalStateException("The load failed"));
     scheduler.runFor(Duration.ofMillis(1));
     assertThat(startedLoads).hasSize(3);
+  }
+
+  @Test
+  void loadsNoTableWhileScansKeepTooManyStates() {
+    CompletableFuture<Void> scanAdmission = new CompletableFuture<>();
+    EnginePool server = startServer(MAX_STATE_BYTE_COUNT);
+    List<CompletableFuture<ReadResponse>> scans = startScans(server, scanAdmission);
+
+    assertThat(scans).noneMatch(CompletableFuture::isDone);
+    assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT);
+
+    scanAdmission.complete(null);
+    assertThat(awaitResult(Futures.collectResults(scans)))
+        .allMatch(page -> !page.getFiles().isEmpty());
+  }
+
+  @Test
+  void loadsATableAlthoughScansOfOthersNeverEnd() {
+    EnginePool server = startServer(MAX_STATE_BYTE_COUNT);
+    List<CompletableFuture<ReadResponse>> scans = startScans(server, new CompletableFuture<>());
+    CompletableFuture<ReadResponse> head =
+        server.readSnapshot(
+            ReadRequest.newBuilder().setTable(Iterables.getLast(TABLE_NAMES)).build());
+
+    scheduler.runFor(StateMemory.READ_WAIT_TIMEOUT.multipliedBy(scans.size()));
+
+    assertThat(awaitResult(head).getFileCount()).isEqualTo(COMMIT_COUNT * FILES_PER_COMMIT);
+  }
+
+  /** Writes all tables, and starts a scan of each that waits for {@code scanAdmission}. */
+  private List<CompletableFuture<ReadResponse>> startScans(
+      EnginePool server, CompletableFuture<Void> scanAdmission) {
+    EnginePool writer = startServer(Long.MAX_VALUE);
+    TABLE_NAMES.forEach(name -> writeTable(writer, name));
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public CompletableFuture<Void> admitScan() {
+            return scanAdmission;
+          }
+        };
+    PredicateProto longPredicate =
+        Predicates.in("a", Stream.generate(() -> "m" + createText()).limit(1_000).toList())
+            .bindToSchema(TableDefinition.parseText("a string").getSchema())
+            .toProto();
+    List<CompletableFuture<ReadResponse>> scans = new ArrayList<>();
+    for (String name : TABLE_NAMES) {
+      ReadRequest.Builder request =
+          ReadRequest.newBuilder().setTable(name).setPredicate(longPredicate);
+      scans.add(server.getEngine(name).readSnapshot(request.build(), context));
+      scheduler.runFor(Duration.ofMillis(100));
+    }
+    return scans;
   }
 
   private EnginePool startServer(long maxStateByteCount) {
