@@ -2,12 +2,15 @@ package io.tablelog.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
@@ -117,12 +120,7 @@ class PurgeTest extends WarehouseTest {
     engine
         .appendRows(users, RowSource.ofRows(List.of(List.of(100, "user", "north"))))
         .commitWithoutBatchId();
-    assertThat(
-            engine
-                .createCompactor(users, CompactionOptions.DEFAULT.withScope(CompactionScope.ALL))
-                .runPass()
-                .commitCount())
-        .isPositive();
+    compactAllFiles();
     engine.deleteRows(users, "id = 100").commitWithoutBatchId();
     reopenCatalog();
 
@@ -156,6 +154,77 @@ class PurgeTest extends WarehouseTest {
         .asString()
         .contains("email=SECRET/rows.parquet")
         .doesNotContain("email=other");
+  }
+
+  @Test
+  void namesNoImportedFileThatARestoreHasAddedAgain() throws Exception {
+    importUsers();
+    long importVersion = users.getSnapshot().getVersion();
+    engine.deleteRows(users, "email = 'SECRET'").commitWithoutBatchId();
+    users.restoreVersion(importVersion);
+
+    assertCompleteWithoutNamedFile(NO_RETENTION);
+  }
+
+  @Test
+  void namesNoFileThatANewTableHasImportedAgain() throws Exception {
+    importUsers();
+    compactAllFiles();
+    catalog.dropTable("users");
+    engine.createTableForImport(catalog, "users", lake.toString()).commitWithoutBatchId();
+
+    assertCompleteWithoutNamedFile(NO_RETENTION);
+  }
+
+  @Test
+  void namesNoImportedFileOfARetainedVersion() throws Exception {
+    importUsers();
+    compactAllFiles();
+
+    assertCompleteWithoutNamedFile(CleanupOptions.DEFAULT);
+  }
+
+  @Test
+  void erasesADroppedColumnWithoutStatisticsFromALaterCommit() throws InterruptedException {
+    TableDefinition definition = TableDefinition.parseText("id int, emails list<string>");
+    Table source = catalog.createTable("source", definition);
+    engine
+        .appendRows(source, RowSource.ofRows(List.of(List.of(0, List.of(SECRET)))))
+        .commitWithoutBatchId();
+    DataFile file =
+        Iterables.getOnlyElement(source.getSnapshot().iterateFiles(Predicates.alwaysTrue()));
+    byte[] bytes =
+        source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
+    users = catalog.createTable("users", definition);
+    try (Append append = users.beginAppend()) {
+      String path = append.getFileAllocator().allocatePath();
+      users.getObjectStore().putObject(path, bytes).join();
+      append.addFile(
+          DataFile.builder().setPath(path).setByteCount(bytes.length).setRowCount(1).build());
+      users.alterTable(SchemaChange.dropColumn("emails"));
+      append.commitWithoutBatchId();
+    }
+    assertThat(listKeysWithSecret()).isNotEmpty();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isZero();
+  }
+
+  private void compactAllFiles() {
+    CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.ALL);
+    assertThat(engine.createCompactor(users, options).runPass().commitCount()).isPositive();
+  }
+
+  private void assertCompleteWithoutNamedFile(CleanupOptions options) throws InterruptedException {
+    PurgeResult result = purgeUsers(Predicates.alwaysTrue(), options);
+    assertThat(result.complete()).isTrue();
+    assertThat(result.delays())
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .doesNotContain("rows.parquet");
   }
 
   private void importUsers() throws IOException, SQLException {

@@ -29,9 +29,10 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -58,7 +59,10 @@ final class DeletedValueSearch {
   private final BoundPredicate filter;
   private final Set<ByteString> filterValues;
   private final Deque<Candidate> candidates = new ArrayDeque<>();
-  private final Set<String> importedLocations = new TreeSet<>();
+
+  /** The log object that last removed each imported file. */
+  private final Map<String, Long> removalSequences = new TreeMap<>();
+
   private DroppedColumns droppedColumns = DroppedColumns.NONE;
   private long sequence;
 
@@ -95,6 +99,7 @@ final class DeletedValueSearch {
                     .values()
                     .forEach(lease -> addLease(header.getErasure().getErasableSequence(), lease)))
         .thenCompose(unused -> Futures.repeatStep(this::checkLastCandidate))
+        .thenCompose(unused -> excludeRetainedImports())
         .thenCompose(unused -> describeValues());
   }
 
@@ -161,7 +166,8 @@ final class DeletedValueSearch {
       long candidateSequence = file.getSequence();
       candidates.add(new Candidate(candidateSequence, () -> mayDropMatches(candidateSequence)));
     }
-    return CleanupContext.runInOrder(entries, this::trackImportedFiles);
+    return CleanupContext.runInOrder(
+        entries, entry -> trackImportedFiles(entry, file.getSequence()));
   }
 
   private CompletableFuture<Boolean> checkLastCandidate() {
@@ -299,23 +305,32 @@ final class DeletedValueSearch {
         : predicate.getChildrenList().stream().flatMap(DeletedValueSearch::streamTerms);
   }
 
-  /** A new deletion vector and a restore add a removed file again. */
-  private CompletableFuture<Void> trackImportedFiles(Entry entry) {
+  private CompletableFuture<Void> trackImportedFiles(Entry entry, long objectSequence) {
     if (header.getImportLocationsCount() == 0) {
       return completedFuture(null);
     }
     return loadMatches(entry, entry.getData().getRemoved())
-        .thenAcceptBoth(
-            FileSets.loadFiles(entry.getData().getAdded(), engine.getParts(), part -> true),
-            (removed, added) -> {
-              removed.stream()
-                  .map(DataFile::getPhysicalPath)
-                  .filter(
-                      path -> header.getImportLocationsList().stream().anyMatch(path::startsWith))
-                  .forEach(importedLocations::add);
-              Iterables.concat(added)
-                  .forEach(file -> importedLocations.remove(file.getPhysicalPath()));
-            });
+        .thenAccept(
+            removed ->
+                removed.stream()
+                    .map(DataFile::getPhysicalPath)
+                    .filter(
+                        path -> header.getImportLocationsList().stream().anyMatch(path::startsWith))
+                    .forEach(path -> removalSequences.put(path, objectSequence)));
+  }
+
+  /** Keeps the files that no version lists once erasure has passed {@link #sequence}. */
+  private CompletableFuture<Void> excludeRetainedImports() {
+    removalSequences.values().removeIf(removalSequence -> removalSequence > sequence);
+    return removalSequences.isEmpty()
+        ? completedFuture(null)
+        : engine.runAtVersion(
+            header.getVersion(),
+            head ->
+                head.files()
+                    .visitFiles(
+                        StatisticsSelection.of(Set.of()),
+                        file -> removalSequences.remove(file.getPhysicalPath())));
   }
 
   private Optional<ErasureDelay> describeImportedFiles() {
@@ -323,10 +338,11 @@ final class DeletedValueSearch {
       return Optional.empty();
     }
     String examples =
-        importedLocations.isEmpty()
+        removalSequences.isEmpty()
             ? ""
             : ", such as "
-                + String.join(", ", Iterables.limit(importedLocations, MAX_NAMED_FILE_COUNT));
+                + String.join(
+                    ", ", Iterables.limit(removalSequences.keySet(), MAX_NAMED_FILE_COUNT));
     return Optional.of(
         new ErasureDelay(
             ErasureDelay.Cause.IMPORTED_FILES,

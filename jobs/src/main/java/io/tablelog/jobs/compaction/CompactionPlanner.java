@@ -97,10 +97,12 @@ record CompactionPlanner(
   }
 
   private List<FileGroup> planPurges(Set<DataFile> files) {
+    Set<DataFile> withDroppedColumns =
+        Set.copyOf(purgeSchedule.droppedColumnFilter().apply(List.copyOf(files)));
     return createGroups(
         packFiles(
             files.stream()
-                .filter(this::isPurgeDue)
+                .filter(file -> isPurgeDue(file) || withDroppedColumns.contains(file))
                 .sorted(Comparator.comparing(file -> purgeSchedule.computeDeadline(file, now)))
                 .toList()));
   }
@@ -204,7 +206,7 @@ record CompactionPlanner(
 
   private boolean isPurgeDue(DataFile file) {
     return options.scope() == CompactionScope.DELETED_ROWS
-        ? (file.getDeletedRowCount() > 0 || purgeSchedule.droppedColumns().mayBeStoredIn(file))
+        ? file.getDeletedRowCount() > 0
         : !purgeSchedule.computeDueTime(file, now).isAfter(now);
   }
 

@@ -223,7 +223,7 @@ public final class Compactor {
             options
                 .withDefaultsOf(definition)
                 .withFilter(filterFactory.apply(definition.getSchema())),
-            isPurge() ? schedule.withDroppedColumns(table, snapshot) : schedule,
+            isPurge() ? schedule.withDroppedColumns(table, snapshot, fileStores) : schedule,
             interval.multipliedBy(IDLE_INTERVAL_COUNT),
             table.getClock().instant());
     unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);

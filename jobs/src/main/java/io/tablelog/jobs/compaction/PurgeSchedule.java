@@ -8,18 +8,25 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * When files are rewritten without their deleted rows.
  *
  * @param purgeAge the time after a row's deletion by which its file must be rewritten
  * @param droppedColumns those that a rewrite must remove now
+ * @param droppedColumnFilter selects the files that store one of them
  */
-record PurgeSchedule(Duration purgeAge, DroppedColumns droppedColumns) {
+record PurgeSchedule(
+    Duration purgeAge,
+    DroppedColumns droppedColumns,
+    UnaryOperator<List<DataFile>> droppedColumnFilter) {
   /**
    * One statement may delete from every file, so rewrites are spread over this share of the age.
    */
@@ -33,18 +40,21 @@ record PurgeSchedule(Duration purgeAge, DroppedColumns droppedColumns) {
   private static final int LOG_CACHE_BYTE_COUNT = 8 << 20;
 
   PurgeSchedule(Duration purgeAge) {
-    this(purgeAge, DroppedColumns.NONE);
+    this(purgeAge, DroppedColumns.NONE, files -> List.of());
   }
 
   /** Returns this schedule with the columns that {@code table} has dropped up to {@code head}. */
-  PurgeSchedule withDroppedColumns(Table table, Snapshot head) {
+  PurgeSchedule withDroppedColumns(Table table, Snapshot head, FileStores fileStores) {
     LogReader log =
         new LogReader(table.getName(), table.getObjectStore(), new LogCache(LOG_CACHE_BYTE_COUNT));
-    return new PurgeSchedule(
-        purgeAge,
+    DroppedColumns columns =
         Transfers.awaitResult(
             DroppedColumns.findColumns(
-                log, head.getLogSequence(), head.getDefinitionVersion(), head.getDefinition())));
+                log, head.getLogSequence(), head.getDefinitionVersion(), head.getDefinition()));
+    return new PurgeSchedule(
+        purgeAge,
+        columns,
+        new DroppedColumnSearch(columns, table.getObjectStore(), fileStores)::selectFiles);
   }
 
   static PurgeSchedule loadSchedule(ObjectStore tableStore, TableDefinition definition) {
