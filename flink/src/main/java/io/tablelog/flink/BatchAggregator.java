@@ -40,6 +40,11 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private final UUID sinkId;
   private final String writerOperatorId;
   private final boolean hasPeriodicCheckpoints;
+  private final @Nullable String derivedWriterId;
+
+  /** The empty state that records an {@link InputChaining}. */
+  private final @Nullable String chainingStateName;
+
   private transient @Nullable TableClient client;
   private transient @Nullable BatchSequence batches;
   private transient @Nullable StateRecovery recovery;
@@ -48,26 +53,37 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private transient boolean isFinished;
 
   BatchAggregator(
-      SinkSettings settings, UUID sinkId, String writerOperatorId, boolean hasPeriodicCheckpoints) {
+      SinkSettings settings,
+      UUID sinkId,
+      String writerOperatorId,
+      boolean hasPeriodicCheckpoints,
+      @Nullable String derivedWriterId,
+      @Nullable String chainingStateName) {
     this.settings = settings;
     this.sinkId = sinkId;
     this.writerOperatorId = writerOperatorId;
     this.hasPeriodicCheckpoints = hasPeriodicCheckpoints;
+    this.derivedWriterId = derivedWriterId;
+    this.chainingStateName = chainingStateName;
   }
 
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
     super.initializeState(context);
+    if (chainingStateName != null) {
+      getListState(chainingStateName).clear();
+    }
     lastCheckpointId = context.getRestoredCheckpointId().orElse(0);
     client = TableClient.openTable(settings, TableConnection.DEFAULT_OWNER);
     RunId runId =
         RunId.of(getRuntimeContext().getJobInfo().getJobId(), sinkId)
             .withWriterOperator(writerOperatorId);
     recovery = new StateRecovery(client.table(), settings, runId);
-    batches =
-        new BatchSequence(
-            settings,
-            recovery.recoverState(Iterables.getOnlyElement(getStoredState().get(), null)));
+    SinkState previous = Iterables.getOnlyElement(getStoredState().get(), null);
+    if (previous == null && derivedWriterId != null) {
+      previous = recovery.createStateAfterFormerRuns(derivedWriterId);
+    }
+    batches = new BatchSequence(settings, recovery.recoverState(previous));
     renewal = new LeaseRenewal(client.table(), settings.leaseTimeout(), lease -> false);
   }
 
@@ -162,10 +178,13 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   }
 
   private ListState<SinkState> getStoredState() throws Exception {
-    ListStateDescriptor<byte[]> descriptor =
-        new ListStateDescriptor<>("tablelog-next-batch", BytePrimitiveArraySerializer.INSTANCE);
     return new SimpleVersionedListState<>(
-        getOperatorStateBackend().getListState(descriptor), new SinkState.Serializer());
+        getListState("tablelog-next-batch"), new SinkState.Serializer());
+  }
+
+  private ListState<byte[]> getListState(String name) throws Exception {
+    return getOperatorStateBackend()
+        .getListState(new ListStateDescriptor<>(name, BytePrimitiveArraySerializer.INSTANCE));
   }
 
   @Override

@@ -2,11 +2,13 @@ package io.tablelog.flink;
 
 import static io.tablelog.flink.JobFailures.createPermanentFailure;
 
+import com.google.common.hash.Hashing;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
@@ -111,27 +113,46 @@ final class BatchCommitter implements Committer<PendingBatch> {
             .anyMatch(lease -> leaseIds.contains(lease.id()) && submissionId.ownsLease(lease));
   }
 
-  /** Its own operation keeps any other job from taking a fence for the duplicate of an append. */
   private void commitFence(PendingBatch fence) {
-    if (isFormerWriterIdTaken || lacksPredecessor(fence.id())) {
+    if (lacksPredecessor(fence.id())
+        || loadTable().findBatch(createTakeoverId(fence.id())).isPresent()) {
       return;
     }
     checkNotUndone(fence);
+    commitWriterIdChange(fence.id());
+  }
+
+  /**
+   * Returns the id of the empty batch which records that another job has the writer id of {@code
+   * formerBatch}. A fence would stop that job, and may follow in a later run of this one.
+   */
+  private BatchId createTakeoverId(BatchId formerBatch) {
+    String writerIds = formerBatch.writerId() + "\0" + settings.writerId();
+    return BatchId.of("flink-takeover-" + Hashing.murmur3_128().hashUnencodedChars(writerIds), 0);
+  }
+
+  /** Its own operation keeps any other job from taking a fence for the duplicate of an append. */
+  private void commitWriterIdChange(BatchId id) {
     try (Append append = loadTable().beginAppend()) {
       append.setOperation("change writer id");
-      append.commitBatch(fence.id());
+      append.commitBatch(id);
     } catch (BatchReusedException e) {
-      LOG.debug("Another commit has already made the state before {} outdated", fence.id(), e);
+      LOG.debug("Another commit has already made the state before {} outdated", id, e);
     }
   }
 
   private Committed commitOrFail(FileList files, BatchId id) {
-    return tryCommit(files, id)
-        .orElseThrow(
-            () ->
-                createPermanentFailure(
-                    StateRecovery.describeNewerBatches(
-                        id, loadTable().findBatch(id).orElseThrow().version(), settings)));
+    return tryCommit(files, id).orElseThrow(() -> createPermanentFailure(describeTakenNumber(id)));
+  }
+
+  private String describeTakenNumber(BatchId id) {
+    CommittedBatch original = loadTable().findBatch(id).orElseThrow();
+    return submissionId.ownsFinalSourceId(original.batch().sourceId())
+        ? describeFailure(
+            id,
+            "The job produced other rows after a failover than the attempt that committed version %d. That version has all rows of that attempt, and the later rows were not committed. Remove its rows before you run the job again"
+                .formatted(original.version()))
+        : StateRecovery.describeNewerBatches(id, original.version(), settings);
   }
 
   /** Returns nothing if other work has the batch's number. */
@@ -170,6 +191,9 @@ final class BatchCommitter implements Committer<PendingBatch> {
   private Committed commitFilesOfFormerWriter(FileList files, BatchId id) {
     Optional<Committed> committed = isFormerWriterIdTaken ? Optional.empty() : tryCommit(files, id);
     isFormerWriterIdTaken = committed.isEmpty();
+    if (isFormerWriterIdTaken) {
+      commitWriterIdChange(createTakeoverId(id));
+    }
     return committed.orElseGet(
         () -> commitOrFail(files, BatchId.of(id.sourceId(), id.batchNumber())));
   }

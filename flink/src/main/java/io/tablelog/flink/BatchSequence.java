@@ -18,6 +18,7 @@ final class BatchSequence {
   private final Set<Long> activeLeaseIds = new TreeSet<>();
   private final SinkSettings settings;
   private SinkState state;
+  private long rowDigest;
 
   BatchSequence(SinkSettings settings, SinkState state) {
     this.settings = settings;
@@ -30,6 +31,7 @@ final class BatchSequence {
 
   void addResult(WriteResult result) {
     files.addAll(result.files());
+    rowDigest += result.rowDigest();
     activeLeaseIds.addAll(result.collectUsedLeaseIds());
     retireLeases(result.retiredLeaseIds());
   }
@@ -92,9 +94,13 @@ final class BatchSequence {
         state.abandonedLeaseIds().stream().filter(id -> !activeLeaseIds.contains(id)).toList());
   }
 
-  /** Every attempt of a run writes the rest of the input to other files, but it is one batch. */
+  /**
+   * Every attempt of a run writes the rest of the input to other files. Equal rows are one batch.
+   */
   private String computeFinalSourceId(FileList batchFiles) {
     return state.runId().formatFinalSourcePrefix()
-        + batchFiles.stream().mapToLong(DataFile::getLiveRowCount).sum();
+        + batchFiles.stream().mapToLong(DataFile::getLiveRowCount).sum()
+        + "-"
+        + Long.toHexString(rowDigest);
   }
 }

@@ -15,6 +15,7 @@ import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.metrics.scope.ScopeFormat;
@@ -33,23 +34,28 @@ final class CommittingSink extends TablelogSink
   private static final long serialVersionUID = 1;
 
   private final boolean receivesBatches;
+  private final @Nullable String chainingStateName;
   private final UUID sinkId = UUID.randomUUID();
   private transient @Nullable SqlWriterIds unassignedWriterIds;
 
   // These are final once Flink has built the job's graph, before it serializes the sink.
   private SinkSettings settings;
   private boolean isBatchMode;
+  private boolean hasPeriodicCheckpoints;
 
   /** Creates a sink of the DataStream API. */
   CommittingSink(SinkSettings settings) {
     this.settings = settings;
     this.receivesBatches = false;
+    this.chainingStateName = null;
   }
 
   /** Creates a sink for the output of a {@link BatchingOperator}. */
-  CommittingSink(SinkSettings settings, SqlWriterIds writerIds) {
+  CommittingSink(
+      SinkSettings settings, SqlWriterIds writerIds, @Nullable String chainingStateName) {
     this.settings = settings;
     this.receivesBatches = true;
+    this.chainingStateName = chainingStateName;
     this.unassignedWriterIds = writerIds;
   }
 
@@ -67,6 +73,9 @@ final class CommittingSink extends TablelogSink
             receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
     if (isBatchMode) {
       writer.renewLeasesOfRun(runId, settings.leaseTimeout());
+    }
+    if (!hasPeriodicCheckpoints) {
+      writer.enableRowDigest();
     }
     return writer;
   }
@@ -91,6 +100,9 @@ final class CommittingSink extends TablelogSink
       DataStream<CommittableMessage<WriteResult>> results) {
     SubmissionChecks.checkJob(results, settings);
     isBatchMode = SubmissionChecks.isBatchMode(results);
+    hasPeriodicCheckpoints =
+        !isBatchMode
+            && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
     if (unassignedWriterIds != null) {
       settings = unassignedWriterIds.assignWriterId(settings);
       unassignedWriterIds = null;
@@ -109,15 +121,30 @@ final class CommittingSink extends TablelogSink
                 settings,
                 sinkId,
                 computeWriterOperatorId(results),
-                results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled()))
+                hasPeriodicCheckpoints,
+                deriveWriterId(results),
+                chainingStateName))
         .uid("tablelog-batch")
         .forceNonParallel()
         .global();
   }
 
+  /** Returns null if the job has its own writer id, or commits once like any other statement. */
+  private @Nullable String deriveWriterId(DataStream<?> results) {
+    return hasPeriodicCheckpoints && settings.writerId() == null
+        ? JobFingerprints.computeFingerprint(results, getWriterOperator(results))
+            .map("flink-"::concat)
+            .orElse(null)
+        : null;
+  }
+
+  private static Transformation<?> getWriterOperator(DataStream<?> results) {
+    return results.getTransformation().getInputs().get(0);
+  }
+
   /** Flink derives an operator's id from its uid, in a way that savepoints keep from changing. */
   private static String computeWriterOperatorId(DataStream<?> results) {
-    String uid = results.getTransformation().getInputs().get(0).getUid();
+    String uid = getWriterOperator(results).getUid();
     checkArgument(uid != null, "The Tablelog sink requires a uid: stream.sinkTo(sink).uid(...)");
     return new OperatorID(Hashing.murmur3_128().hashString(uid, UTF_8).asBytes()).toString();
   }

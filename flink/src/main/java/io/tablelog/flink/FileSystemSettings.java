@@ -10,34 +10,32 @@ import java.util.Map;
 import org.apache.flink.configuration.GlobalConfiguration;
 import org.apache.flink.configuration.ReadableConfig;
 
-/** Reads the settings of Flink's S3 file systems, Hadoop's and Presto's, as S3A settings. */
+/**
+ * Reads the settings of Flink's S3 file systems, Hadoop's, Presto's and the native one, as S3A
+ * settings.
+ */
 final class FileSystemSettings {
   /** In ascending priority. */
   private static final List<String> PREFIXES =
       List.of("presto.s3.", S3aSettings.PREFIX, "s3a.", "s3.");
 
   private static final Map<String, String> OPTIONS_BY_ALIAS =
-      Map.of(
-          "access-key",
-          "access.key",
-          "secret-key",
-          "secret.key",
-          "path-style-access",
-          "path.style.access",
-          "credentials-provider",
-          "aws.credentials.provider",
-          "iam-role",
-          "assumed.role.arn",
-          "iam-role-session-name",
-          "assumed.role.session.name",
-          "signer-type",
-          "signing-algorithm",
-          "signer-class",
-          "s3.signing-algorithm",
-          "ssl.enabled",
-          "connection.ssl.enabled",
-          "sse.kms-key-id",
-          "encryption.key");
+      Map.ofEntries(
+          Map.entry("access-key", "access.key"),
+          Map.entry("secret-key", "secret.key"),
+          Map.entry("path-style-access", "path.style.access"),
+          Map.entry("credentials-provider", "aws.credentials.provider"),
+          Map.entry("iam-role", "assumed.role.arn"),
+          Map.entry("iam-role-session-name", "assumed.role.session.name"),
+          Map.entry("signer-type", "signing-algorithm"),
+          Map.entry("signer-class", "s3.signing-algorithm"),
+          Map.entry("ssl.enabled", "connection.ssl.enabled"),
+          Map.entry("sse.kms-key-id", "encryption.key"),
+          Map.entry("sse.kms.key-id", "encryption.key"),
+          Map.entry("region", "endpoint.region"),
+          Map.entry("assume-role.arn", "assumed.role.arn"),
+          Map.entry("assume-role.external-id", "assumed.role.external.id"),
+          Map.entry("assume-role.session-name", "assumed.role.session.name"));
 
   private FileSystemSettings() {}
 
@@ -58,8 +56,13 @@ final class FileSystemSettings {
             }
           });
     }
+    translateNativeEncryption(options);
     translatePrestoEncryption(options);
-    if (PREFIXES.stream().anyMatch(prefix -> entries.containsKey(prefix + "iam-role"))) {
+    if (PREFIXES.stream()
+        .anyMatch(
+            prefix ->
+                entries.containsKey(prefix + "iam-role")
+                    || entries.containsKey(prefix + "assume-role.arn"))) {
       options.putIfAbsent("aws.credentials.provider", "AssumedRoleCredentialProvider");
     }
     return S3aSettings.selectSettings(options);
@@ -75,6 +78,16 @@ final class FileSystemSettings {
         settings.isEmpty() || !ObjectStores.isS3Location(connection.warehouse()),
         "The Tablelog sink lacks the job's S3 settings %s. Call setConfiguration(environment.getConfiguration()) on its builder",
         settings.keySet());
+  }
+
+  /** Presto has the same option with other values, which apply only with {@code sse.enabled}. */
+  private static void translateNativeEncryption(Map<String, String> options) {
+    String type = options.getOrDefault("sse.type", "");
+    if (type.matches("(?i)sse[-_:]s3|aes256")) {
+      options.putIfAbsent("encryption.algorithm", "SSE-S3");
+    } else if (type.matches("(?i)(sse|aws)[-_:]kms")) {
+      options.putIfAbsent("encryption.algorithm", "SSE-KMS");
+    }
   }
 
   private static void translatePrestoEncryption(Map<String, String> options) {

@@ -11,6 +11,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.ValueRules;
 import java.util.List;
 import org.apache.flink.table.connector.sink.DynamicTableSink.DataStructureConverter;
+import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.TimestampData;
 import org.apache.flink.table.data.binary.BinaryStringData;
@@ -128,9 +129,7 @@ final class RowDataConverter {
       case LONG -> ((LongVector) target).appendLong(row.getLong(index));
       case DOUBLE -> ((LongVector) target).appendDouble(row.getDouble(index));
       case DECIMAL -> {
-        int scale = ((DecimalType) target.getType()).scale();
-        ((LongVector) target)
-            .appendLong(row.getDecimal(index, source.precision(), scale).toUnscaledLong());
+        return tryCopyDecimal(row, source, (LongVector) target);
       }
       case TIMESTAMP -> {
         return tryCopyTimestamp(row.getTimestamp(index, source.precision()), (LongVector) target);
@@ -139,6 +138,17 @@ final class RowDataConverter {
         return tryCopyString((BinaryStringData) row.getString(index), (BinaryVector) target);
       }
     }
+    return true;
+  }
+
+  private static boolean tryCopyDecimal(RowData row, SqlField source, LongVector target) {
+    DecimalType type = (DecimalType) target.getType();
+    // A generic row ignores these arguments, and a function such as ROUND may return another scale.
+    DecimalData value = row.getDecimal(source.index(), source.precision(), type.scale());
+    if (value.scale() != type.scale() || value.precision() > type.precision()) {
+      return false;
+    }
+    target.appendLong(value.toUnscaledLong());
     return true;
   }
 

@@ -9,6 +9,8 @@ record RunId(String text) {
   /** The run that wrote state of version 1. It owns no lease. */
   static final RunId UNKNOWN = new RunId("unknown");
 
+  private static final String FINAL_SOURCE_PREFIX = "flink-end-";
+
   /** A deployment may fix the job id, and a program may submit one sink twice, so both count. */
   static RunId of(JobID jobId, UUID sinkId) {
     return new RunId(jobId + "/" + sinkId);
@@ -32,7 +34,12 @@ record RunId(String text) {
 
   /** Returns the start of the source id of the batch that ends this run's input. */
   String formatFinalSourcePrefix() {
-    return "flink-end-" + text + "-rows-";
+    return FINAL_SOURCE_PREFIX + text + "-rows-";
+  }
+
+  /** Returns whether {@code sourceId} ended the input of this run, or of one of its streams. */
+  boolean ownsFinalSourceId(String sourceId) {
+    return sourceId.startsWith(FINAL_SOURCE_PREFIX + text);
   }
 
   /** Returns the source id with which this run ends a former writer id. */

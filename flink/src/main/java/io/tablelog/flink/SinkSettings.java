@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of a {@link TablelogSink.Builder}, with the table's id and definition at submission.
  *
- * @param writerId null for the id in the job's state, or else a random one
+ * @param writerId null for the id in the job's state, or else a generated one
  */
 record SinkSettings(
     TableConnection connection,

@@ -11,6 +11,7 @@ import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.runtime.partitioner.StreamPartitioner;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.connector.ChangelogMode;
@@ -19,8 +20,10 @@ import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.Row;
+import org.jspecify.annotations.Nullable;
 
 /** The target of one SQL {@code INSERT}. */
 final class SqlSink implements DynamicTableSink {
@@ -70,17 +73,48 @@ final class SqlSink implements DynamicTableSink {
         settings.writerId() == null
             ? settings
             : settings.withWriterId(settings.writerId() + suffix);
+    String uid = planUid.orElse("tablelog-" + sqlTableName + suffix);
+    InputChaining chaining =
+        rows.getTransformation().getMaxParallelism() == 1
+            ? InputChaining.selectChaining(rows.getExecutionEnvironment(), uid)
+            : null;
     DataStream<Row> batches =
-        rows.transform(
-            "Tablelog rows", Types.ROW(Types.INT, Types.PRIMITIVE_ARRAY(Types.BYTE)), batching);
+        addInputExchange(rows, chaining)
+            .transform(
+                "Tablelog rows", Types.ROW(Types.INT, Types.PRIMITIVE_ARRAY(Types.BYTE)), batching);
+    if (chaining == InputChaining.CHAINED) {
+      batches.getTransformation().setParallelism(1, /* parallelismConfigured= */ false);
+    }
     // The generated ids of the query's operators, which name their state, depend on this chaining.
     ((PhysicalTransformation<?>) batches.getTransformation())
-        .setChainingStrategy(ChainingStrategy.ALWAYS);
+        .setChainingStrategy(
+            chaining == InputChaining.UNCHAINED ? ChainingStrategy.HEAD : ChainingStrategy.ALWAYS);
     return new DataStream<>(
             rows.getExecutionEnvironment(),
             new PartitionTransformation<>(batches.getTransformation(), new WriterSelector()))
-        .sinkTo(new CommittingSink(ownSettings, SqlWriterIds.getForNextJob()))
-        .uid(planUid.orElse("tablelog-" + sqlTableName + suffix));
+        .sinkTo(
+            new CommittingSink(
+                ownSettings,
+                SqlWriterIds.getForNextJob(),
+                chaining == null ? null : chaining.formatStateName(uid)))
+        .uid(uid);
+  }
+
+  /** Replaces Flink's own exchange before the sink, if there is one and it would carry decimals. */
+  private DataStream<RowData> addInputExchange(
+      DataStream<RowData> rows, @Nullable InputChaining chaining) {
+    RowType type = (RowType) rowType.getLogicalType();
+    boolean hasExchange =
+        chaining == null
+            ? rows.getTransformation() instanceof UnionTransformation
+                || rows.getParallelism() != rows.getExecutionEnvironment().getParallelism()
+            : chaining == InputChaining.UNCHAINED;
+    return hasExchange && type.getChildren().stream().anyMatch(DecimalType.class::isInstance)
+        ? new DataStream<>(
+            rows.getExecutionEnvironment(),
+            new PartitionTransformation<>(
+                rows.getTransformation(), new DecimalRescalingPartitioner(type)))
+        : rows;
   }
 
   /** Each sink of a job needs its own uid and writer id. The first has no suffix. */

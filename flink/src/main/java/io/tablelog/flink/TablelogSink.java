@@ -89,7 +89,8 @@ public abstract class TablelogSink implements Sink<Row> {
 
     /**
      * Names the job, so that a start without its state fails instead of writing its rows again. By
-     * default a job gets a random id, and keeps it in its state.
+     * default a job with checkpoints derives an id from its operators, and keeps it in its state.
+     * Any other job gets a random id.
      */
     public Builder setWriterId(String id) {
       writerId = BatchId.of(id, 0).writerId();

@@ -25,6 +25,8 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
   private @Nullable TableWriter files;
   private @Nullable LeaseRenewal renewal;
   private boolean isEndOfInput;
+  private boolean computesRowDigest;
+  private long rowDigest;
 
   /** Takes ownership of {@code client}. */
   TablelogSinkWriter(
@@ -40,6 +42,13 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
     renewal = new LeaseRenewal(client.table(), leaseTimeout, runId::ownsLease);
   }
 
+  /**
+   * Without checkpoints, a failover repeats the input, and only its rows show that it is the same.
+   */
+  void enableRowDigest() {
+    computesRowDigest = true;
+  }
+
   @Override
   public void write(Row row, Context context) throws IOException {
     if (files == null) {
@@ -50,6 +59,9 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
               lease::allocatePath,
               WriterOptions.DEFAULT);
       files.shareMemoryLimit();
+      if (computesRowDigest) {
+        files.setBatchListener(rows -> rowDigest += RowDigest.computeDigest(rows));
+      }
     }
     writeRecord.accept(files, row);
   }
@@ -71,7 +83,9 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
       files.close();
       files = null;
     }
-    return List.of(new WriteResult(finished, lease.finishBatch(isEndOfInput)));
+    WriteResult result = new WriteResult(finished, lease.finishBatch(isEndOfInput), rowDigest);
+    rowDigest = 0;
+    return List.of(result);
   }
 
   @Override

@@ -69,6 +69,10 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
       throw new ValidationException(
           "The Tablelog sink only appends, so it cannot keep one row for each PRIMARY KEY. Remove the constraint");
     }
+    if (isPlanningAtomicReplacement()) {
+      throw new ValidationException(
+          "The Tablelog sink only appends, so it cannot run REPLACE TABLE. Without atomicity, the statement would keep the former rows. Replace the table with Spark or the command line");
+    }
     ReadableConfig options = helper.getOptions();
     String tableName =
         options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
@@ -88,5 +92,19 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
     SqlSchemaChecks.checkRowType(
         (RowType) rowType.getLogicalType(), settings.definition().getSchema());
     return SqlSink.createSink(settings, context.getObjectIdentifier().asSummaryString(), rowType);
+  }
+
+  /**
+   * {@code SupportsStaging} would tell this too, but Flink does not add the table of an atomic
+   * {@code CREATE TABLE AS SELECT} to its catalog if the sink implements that interface.
+   */
+  private static boolean isPlanningAtomicReplacement() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame ->
+                        frame.getClassName().endsWith(".TableEnvironmentImpl")
+                            && frame.getDescriptor().contains("/ReplaceTableAsOperation;")));
   }
 }

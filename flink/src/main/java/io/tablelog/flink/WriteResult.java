@@ -17,9 +17,14 @@ import org.apache.flink.core.memory.DataOutputSerializer;
  * Uploaded files.
  *
  * @param retiredLeaseIds leases that protect nothing once these and all earlier files are committed
+ * @param rowDigest the {@link RowDigest} of one writer's files, or 0. Checkpoints do not store it.
  */
-record WriteResult(FileList files, List<Long> retiredLeaseIds) {
+record WriteResult(FileList files, List<Long> retiredLeaseIds, long rowDigest) {
   static final ListSerializer<Long> LEASE_IDS = new ListSerializer<>(LongSerializer.INSTANCE);
+
+  WriteResult(FileList files, List<Long> retiredLeaseIds) {
+    this(files, retiredLeaseIds, 0);
+  }
 
   /** Returns the leases under which the files were uploaded. */
   Set<Long> collectUsedLeaseIds() {
@@ -49,19 +54,23 @@ record WriteResult(FileList files, List<Long> retiredLeaseIds) {
   static final class Serializer implements SimpleVersionedSerializer<WriteResult> {
     @Override
     public int getVersion() {
-      return 1;
+      return 2;
     }
 
     @Override
     public byte[] serialize(WriteResult result) throws IOException {
       DataOutputSerializer output = new DataOutputSerializer(256);
+      output.writeLong(result.rowDigest);
       result.writeTo(output);
       return output.getCopyOfBuffer();
     }
 
     @Override
     public WriteResult deserialize(int version, byte[] bytes) throws IOException {
-      return readFrom(new DataInputDeserializer(bytes));
+      DataInputDeserializer input = new DataInputDeserializer(bytes);
+      long rowDigest = version == 1 ? 0 : input.readLong();
+      WriteResult result = readFrom(input);
+      return new WriteResult(result.files, result.retiredLeaseIds, rowDigest);
     }
   }
 }

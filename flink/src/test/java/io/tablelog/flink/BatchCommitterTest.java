@@ -80,7 +80,7 @@ class BatchCommitterTest extends SequenceJobFixture {
     assertThat(commitBatch(catalog, writeWholeInput(RUN_ID, 3))).isEmpty();
     assertThat(commitBatch(catalog, writeWholeInput(RUN_ID, 3))).containsExactly("duplicate");
     assertThatThrownBy(() -> commitBatch(catalog, writeWholeInput(RUN_ID, 4)))
-        .hasStackTraceContaining("newer batches of this writer");
+        .hasStackTraceContaining("other rows after a failover");
     assertThatThrownBy(() -> writeWholeInput(new RunId("other"), 3))
         .hasStackTraceContaining("newer batches of this writer");
     assertIdsBelow(3);

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Catalog;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.KnownBugs;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.types.Row;
+import org.apache.flink.util.InstantiationUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,5 +103,22 @@ class DataStreamTest extends SequenceJobFixture {
       checkState(getRuntimeContext().getTaskInfo().getAttemptNumber() > 0, "injected");
       return true;
     }
+  }
+
+  private String serializeJobGraph(Map<String, String> settings) throws Exception {
+    var environment = createEnvironment(settings);
+    environment.fromData(Row.of(1L)).sinkTo(createSink().build()).uid("sink");
+    return new String(
+        InstantiationUtil.serializeObject(environment.getStreamGraph().getJobGraph()),
+        StandardCharsets.ISO_8859_1);
+  }
+
+  @Test
+  void storesNoSecretInTheJobGraph() throws Exception {
+    String graph = serializeJobGraph(Map.of("s3.secret-key", "confidential"));
+
+    assertThat(graph).contains(getWarehouse()).doesNotContain(System.getenv("PATH"));
+    KnownBugs.expectFailure(
+        "flink-secrets-in-job-graph", () -> assertThat(graph).doesNotContain("confidential"));
   }
 }

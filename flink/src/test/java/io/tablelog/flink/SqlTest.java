@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Streams;
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.flink.runtime.OperatorIDPair;
-import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.graph.StreamEdge;
@@ -139,6 +139,26 @@ class SqlTest extends FlinkFixture {
         .hasStackTraceContaining("cannot hold");
     assertThat(queryTable("t", "concat_ws(' ', a, b, c, d, e, f, g, h)"))
         .containsExactly("-1.25 2.500 1969-12-31 0.5 1969-12-31 23:59:59.123456 é true");
+  }
+
+  /** The sink is chained to the query only if both have parallelism 2, and never to a union. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true"})
+  void storesADecimalWhoseScaleDiffersFromThatOfItsSqlType(int parallelism, boolean isUnion)
+      throws Exception {
+    catalog.dropTable("t");
+    catalog.createTable("t", TableDefinition.parseText("v decimal(12, 4)"));
+    tables.createTemporaryView(
+        "digit_counts", environment.fromSequence(2, 4).setParallelism(parallelism));
+    declareTable("(v DECIMAL(12, 4))", "");
+    String select =
+        "SELECT ROUND(CAST(123.4567 AS DECIMAL(12, 4)), CAST(f0 AS INT)) FROM digit_counts";
+    String query =
+        isUnion ? select + " WHERE f0 = 2 UNION ALL " + select + " WHERE f0 > 2" : select;
+
+    tables.executeSql("INSERT INTO t " + query).await();
+
+    assertThat(queryTable("t", "v")).containsExactlyInAnyOrder("123.4600", "123.4570", "123.4567");
   }
 
   /** Partition -1 has half of the rows. Only the larger input is enough to overload one writer. */
@@ -308,43 +328,93 @@ class SqlTest extends FlinkFixture {
     assertThat(queryTable("t", "id")).containsExactly("2");
   }
 
-  /** Returns the ids that name the state of a query whose last operator is not parallel. */
-  private List<OperatorID> listOperatorIds(int parallelism) {
-    StreamExecutionEnvironment job = createEnvironment(Map.of()).setParallelism(parallelism);
-    tables = StreamTableEnvironment.create(job);
-    tables.createTemporaryView("ids", job.fromSequence(0, 9).uid("ids"));
+  private SequenceJob startLimitQuery(int parallelism, Map<String, String> settings)
+      throws Exception {
+    return SequenceJob.startJob(
+        rows -> {
+          tables =
+              StreamTableEnvironment.create(
+                  rows.getExecutionEnvironment().setParallelism(parallelism));
+          tables.createTemporaryView("ids", rows);
+          declareTable(COLUMNS, "");
+          tables
+              .createStatementSet()
+              .addInsertSql("INSERT INTO t SELECT * FROM ids LIMIT 50")
+              .attachAsDataStream();
+        },
+        settings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void rescalesAQueryWhoseLastOperatorIsNotParallel(int firstParallelism, int laterParallelism)
+      throws Exception {
+    Map<String, String> settings = new HashMap<>(SequenceJob.FREQUENT_CHECKPOINTS);
+    long idLimit = 0;
+    for (int parallelism : List.of(firstParallelism, laterParallelism)) {
+      SequenceJob job = startLimitQuery(parallelism, settings);
+      idLimit += 10;
+      job.emitIdsBelow(idLimit);
+      settings.put("execution.state-recovery.path", job.stopJob(directory, false));
+    }
+
+    startLimitQuery(laterParallelism, settings).finishJob();
+
+    assertThat(queryTable("t", "id")).hasSize(50).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesABlindRerunOfAJobWithCheckpoints() throws Exception {
+    tables = StreamTableEnvironment.create(createEnvironment(SequenceJob.FREQUENT_CHECKPOINTS));
     declareTable(COLUMNS, "");
+    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
+    table.alterTable(SchemaChange.addColumn("added", PrimitiveType.STRING));
+
+    assertThatThrownBy(() -> tables.executeSql("INSERT INTO t VALUES (0, 'a')").await())
+        .hasStackTraceContaining("The same job has written");
+    tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
+
+    assertIdsBelow(2);
+  }
+
+  @Test
+  void appendsEachStatementWithoutCheckpoints() throws Exception {
+    declareTable(COLUMNS, "");
+
+    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
+    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
+
+    assertThat(queryTable("t", "id")).containsExactly("0", "0");
+  }
+
+  private void executeAsSelect(String command, long id) throws Exception {
     tables
-        .createStatementSet()
-        .addInsertSql("INSERT INTO t SELECT f0, 'a' FROM ids LIMIT 5")
-        .attachAsDataStream();
-    return Streams.stream(job.getStreamGraph().getJobGraph().getVertices())
-        .flatMap(vertex -> vertex.getOperatorIDs().stream())
-        .map(OperatorIDPair::getGeneratedOperatorID)
-        .sorted()
-        .toList();
+        .executeSql(
+            "%s t WITH ('connector' = 'tablelog', 'warehouse' = '%s') AS SELECT %d AS id"
+                .formatted(command, getWarehouse(), id))
+        .await();
   }
 
   @Test
-  void keepsOperatorIdsWhenRescaled() throws Exception {
-    List<OperatorID> expected = listOperatorIds(2);
-    assertThat(listOperatorIds(3)).isEqualTo(expected);
+  void refusesAnAtomicReplaceTable() throws Exception {
+    tables.getConfig().set("table.rtas-ctas.atomicity-enabled", "true");
+    executeAsSelect("CREATE TABLE", 0);
 
-    List<OperatorID> idsWithoutParallelism = listOperatorIds(1);
+    for (String command : List.of("REPLACE TABLE", "CREATE OR REPLACE TABLE")) {
+      assertThatThrownBy(() -> executeAsSelect(command, 7))
+          .hasStackTraceContaining("cannot run REPLACE TABLE");
+    }
+    tables.executeSql("INSERT INTO t VALUES (1)").await();
 
-    KnownBugs.expectFailure(
-        "flink-sql-rescale-cannot-map-state",
-        () -> assertThat(idsWithoutParallelism).isEqualTo(expected));
+    assertIdsBelow(2);
   }
 
   @Test
-  void writesTheInputOfABlindRerunOnce() throws Exception {
-    declareTable(COLUMNS, "");
+  void keepsNoFormerRowAfterAReplaceTable() throws Exception {
+    executeAsSelect("CREATE TABLE", 7);
 
-    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
-    assertIdsBelow(1);
-    tables.executeSql("INSERT INTO t VALUES (0, 'a')").await();
+    executeAsSelect("REPLACE TABLE", 0);
 
-    KnownBugs.expectFailure("flink-rerun-without-state-appends", () -> assertIdsBelow(1));
+    KnownBugs.expectFailure("flink-replace-table-appends", () -> assertIdsBelow(1));
   }
 }

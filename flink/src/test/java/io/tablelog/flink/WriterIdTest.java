@@ -85,4 +85,24 @@ class WriterIdTest extends SequenceJobFixture {
         .hasMessageContaining("needs its own writer id");
     assertThat(table.getSnapshot().getRowCount()).isZero();
   }
+
+  /**
+   * The job that gets its own id commits its pending batch in one run, and its fence in the next.
+   */
+  @Test
+  void keepsAJobRunningWhenAnotherJobStopsSharingItsWriterId() throws Exception {
+    String savepoint = savePendingBatch(createSink().setWriterId("shared"));
+    SequenceJob owner =
+        SequenceJob.startJob(createSink().setWriterId("shared"), SequenceJob.HOURLY_CHECKPOINTS);
+    owner.emitIdsBelow(10);
+    String ownerSavepoint = owner.stopJob(directory, false);
+
+    TablelogSink.Builder renamed = createSink().setWriterId("own");
+    finishFromSavepoint(
+        renamed,
+        SequenceJob.resumeJob(renamed, FREQUENT_CHECKPOINTS, savepoint).stopJob(directory, false));
+    finishFromSavepoint(createSink().setWriterId("shared"), ownerSavepoint);
+
+    assertThat(queryTable("t", "count(*) || ' ' || sum(id)")).containsExactly("200 9900");
+  }
 }

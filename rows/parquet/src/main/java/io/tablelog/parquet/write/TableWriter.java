@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class TableWriter implements AutoCloseable {
   private final Deque<CompletableFuture<Void>> uploads = new ArrayDeque<>();
   private final List<DataFile> finishedFiles = new ArrayList<>();
   private ColumnLoop columnLoop = ColumnLoop.SEQUENTIAL;
+  private Consumer<RowBatch> batchListener = batch -> {};
   private boolean sharesMemoryLimit;
   private long bufferedByteCount;
   private long metadataByteCount;
@@ -91,6 +93,11 @@ public final class TableWriter implements AutoCloseable {
   /** Lets {@code loop} encode the columns of each batch concurrently. */
   public void setColumnLoop(ColumnLoop loop) {
     columnLoop = loop;
+  }
+
+  /** Passes each row to {@code listener} once, in a batch that it must not keep or change. */
+  public void setBatchListener(Consumer<RowBatch> listener) {
+    batchListener = listener;
   }
 
   /**
@@ -205,6 +212,7 @@ public final class TableWriter implements AutoCloseable {
   private void encodeBatch(RowBatch batch) {
     try {
       if (batch.getRowCount() > 0) {
+        batchListener.accept(batch);
         splitter.splitBatch(batch, this::writeOrDeferRows);
       }
     } catch (IOException e) {

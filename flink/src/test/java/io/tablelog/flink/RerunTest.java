@@ -1,0 +1,163 @@
+package io.tablelog.flink;
+
+import static io.tablelog.flink.SequenceJob.FREQUENT_CHECKPOINTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.core.expression.Predicates;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.RichMapFunction;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
+import org.apache.flink.connector.datagen.source.DataGeneratorSource;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.types.Row;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job reads its input again, and has no state of the attempt that committed it. */
+class RerunTest extends SequenceJobFixture {
+  private static final TypeInformation<Row> ROW_TYPE = Types.ROW(Types.LONG, Types.STRING);
+
+  /** Later attempts produce the ids 0 to 3 in reverse order, with {@code laterTag}. */
+  private static final class AttemptRows extends RichMapFunction<Long, Row> {
+    private static final long serialVersionUID = 1;
+    private final String laterTag;
+
+    AttemptRows(String laterTag) {
+      this.laterTag = laterTag;
+    }
+
+    @Override
+    public Row map(Long id) {
+      return getRuntimeContext().getTaskInfo().getAttemptNumber() == 0
+          ? Row.of(id, "first")
+          : Row.of(3 - id, laterTag);
+    }
+  }
+
+  /** Its input is the warehouse. Its first attempt fails once the table has rows. */
+  private static final class FailureAfterCommit extends RichMapFunction<String, String> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String map(String warehouse) throws Exception {
+      if (getRuntimeContext().getTaskInfo().getAttemptNumber() > 0) {
+        return warehouse;
+      }
+      try (Catalog client = Catalog.openWarehouse(warehouse)) {
+        waitUntil(() -> client.loadTable("t").getSnapshot().getRowCount() > 0);
+      }
+      throw new IllegalStateException("injected");
+    }
+  }
+
+  private void runWithFailoverAfterCommit(boolean usesSql, String laterTag) throws Exception {
+    var configuration = createConfiguration();
+    SequenceJob.QUICK_RESTARTS.forEach(configuration::setString);
+    configuration.setString("jobmanager.execution.failover-strategy", "full");
+    var environment = StreamExecutionEnvironment.createLocalEnvironment(2, configuration);
+    DataStream<Row> rows = environment.fromSequence(0, 3).map(new AttemptRows(laterTag), ROW_TYPE);
+    if (usesSql) {
+      StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
+      tables.executeSql(
+          "CREATE TABLE t (id BIGINT, tag STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s')"
+              .formatted(getWarehouse()));
+      tables.createStatementSet().addInsert("t", tables.fromDataStream(rows)).attachAsDataStream();
+    } else {
+      rows.sinkTo(createSink().build()).uid("sink");
+    }
+    environment
+        .fromData(getWarehouse())
+        .map(new FailureAfterCommit())
+        .sinkTo(new DiscardingSink<>());
+    environment.execute();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishesIfAFailoverAfterTheCommitRepeatsTheRows(boolean usesSql) throws Exception {
+    runWithFailoverAfterCommit(usesSql, "first");
+
+    assertIdsBelow(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsIfAFailoverAfterTheCommitHasOtherRowsOfTheSameCount(boolean usesSql) throws Exception {
+    assertThatThrownBy(() -> runWithFailoverAfterCommit(usesSql, "other"))
+        .hasStackTraceContaining("other rows after a failover");
+
+    assertThat(queryTable("t", "tag")).hasSize(4).containsOnly("first");
+  }
+
+  /** Writes four ids from {@code firstId} on, in several checkpoints. */
+  @SuppressWarnings("unchecked") // RateLimiterStrategy has no type parameter in Flink 1.20.
+  private void runWithCheckpoints(TablelogSink.Builder sink, long firstId, int parallelism)
+      throws Exception {
+    var environment = createEnvironment(FREQUENT_CHECKPOINTS).setParallelism(parallelism);
+    DataGeneratorSource<Long> source =
+        new DataGeneratorSource<Long>(
+            id -> id, 4, RateLimiterStrategy.perCheckpoint(2), Types.LONG);
+    environment
+        .fromSource(source, WatermarkStrategy.noWatermarks(), "ids")
+        .map(id -> Row.of(firstId + id, "a"), ROW_TYPE)
+        .sinkTo(sink.build())
+        .uid("sink");
+    environment.execute();
+  }
+
+  private void assertRerunRefused(long firstId) {
+    long version = table.getSnapshot().getVersion();
+    assertThatThrownBy(() -> runWithCheckpoints(createSink(), firstId, 1))
+        .hasStackTraceContaining("The same job has written");
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch() throws Exception {
+    runWithCheckpoints(createSink(), 0, 2);
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      long versionBeforeRun = table.getSnapshot().getVersion();
+      runWithCheckpoints(createSink(), 4, 2);
+      assertRerunRefused(4);
+      table.restoreVersion(versionBeforeRun + 1);
+      assertRerunRefused(4);
+      table.restoreVersion(versionBeforeRun);
+    }
+
+    runWithCheckpoints(createSink(), 4, 2);
+
+    assertIdsBelow(8);
+  }
+
+  @Test
+  void writesTheInputAgainIntoAnEmptyTableOrUnderANewWriterId() throws Exception {
+    runWithCheckpoints(createSink(), 0, 2);
+    try (var transaction = table.beginTransaction()) {
+      transaction.removeFiles(transaction.getSnapshot().scanFiles(Predicates.alwaysTrue()));
+      transaction.commitWithoutBatchId();
+    }
+
+    runWithCheckpoints(createSink(), 0, 2);
+    assertIdsBelow(4);
+
+    runWithCheckpoints(createSink().setWriterId("again"), 0, 2);
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(8);
+  }
+
+  /** Only builds the job's graph, so nothing connects to the socket. */
+  @Test
+  void derivesNoWriterIdIfASourceCannotRepeatItsInput() {
+    var environment = createEnvironment(FREQUENT_CHECKPOINTS);
+    DataStream<String> lines = environment.socketTextStream("127.0.0.1", 1).map(String::strip);
+
+    assertThat(JobFingerprints.computeFingerprint(lines, lines.getTransformation())).isEmpty();
+  }
+}

@@ -1,0 +1,10 @@
+# flink-replace-table-appends
+
+- **Found by:** A model-made review of the manual and the journal of 9b1592aa.
+- **Symptom:** **Open under Flink's default settings.** `REPLACE TABLE AS SELECT` keeps the former rows.
+- **Cause:** Flink drops and creates its own catalog entry, and then plans an ordinary `INSERT`.
+- **Fix:** With `table.rtas-ctas.atomicity-enabled`, Flink creates the sink while it still handles the replacement, and the factory refuses it. Without that setting no
+  connector can fix it. A recording connector on Flink 2.3.0 got equal tables, configurations, stack traces and calls for the statement and for a following `INSERT`,
+  although it offered overwriting, staging and truncation. Only a catalog sees the drop.
+- **Cost:** None.
+- **Test:** `SqlTest.refusesAnAtomicReplaceTable`, and `SqlTest.keepsNoFormerRowAfterAReplaceTable`, which is expected to fail.
