@@ -1,5 +1,7 @@
 package io.tablelog.storage;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +52,32 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Creates or replaces an object with the content of the local file {@code source}. */
   CompletableFuture<Void> uploadFile(String key, Path source);
+
+  /**
+   * Returns an object's {@link StoredObject#etag}, or empty if it is absent. The default reads the
+   * object once.
+   */
+  default CompletableFuture<Optional<String>> findEtag(String key) {
+    return getObject(key).thenApply(object -> object.map(StoredObject::etag));
+  }
+
+  /**
+   * Like {@link #uploadFile}, but only while {@link #findEtag} would return {@code expectedEtag}. A
+   * result of false does not exclude that the write took effect. The default holds the file in
+   * memory, and makes one attempt.
+   */
+  default CompletableFuture<Boolean> uploadFileIfMatch(
+      String key, Path source, Optional<String> expectedEtag) {
+    try {
+      byte[] bytes = Files.readAllBytes(source);
+      return expectedEtag.isPresent()
+          ? replaceIfMatch(key, bytes, expectedEtag.get())
+          : createIfAbsent(key, bytes).thenApply(CreateResult.CREATED::equals);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(
+          new StorageException("Cannot read the upload source " + source + ": " + e, false, e));
+    }
+  }
 
   /**
    * Writes an object to the local file {@code target}, replacing it. The parent directory must

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -243,5 +244,17 @@ public abstract class ObjectStoreContract {
       page.objects().forEach(object -> keys.add(object.key()));
     } while (page.truncated());
     return keys;
+  }
+
+  @Test
+  void uploadsAFileOnlyIfTheEtagMatches() throws Exception {
+    Path large = Files.write(temporaryDirectory.resolve("large"), new byte[9 << 20]);
+    Path small = Files.write(temporaryDirectory.resolve("small"), new byte[1]);
+    assertThat(store.uploadFileIfMatch("key", small, store.findEtag("key").join()).join()).isTrue();
+    Optional<String> etag = store.findEtag("key").join();
+    assertThat(store.uploadFileIfMatch("key", large, etag).join()).isTrue();
+    assertThat(store.uploadFileIfMatch("key", small, etag).join()).isFalse();
+    assertThat(store.uploadFileIfMatch("key", small, Optional.empty()).join()).isFalse();
+    assertThat(store.headObject("key").join().orElseThrow().byteCount()).isEqualTo(9 << 20);
   }
 }

@@ -3,7 +3,7 @@ package io.tablelog.spark.checkpoint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.function.Supplier;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager.CancellableFSDataOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
 
   private final Buffer buffer;
   private final Publisher publisher;
-  private final Runnable checkLargeFile;
+
   private boolean isTerminated;
 
   @FunctionalInterface
@@ -23,19 +23,14 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
     void publishFile(byte[] content) throws IOException;
   }
 
-  /** {@code checkLargeFile} runs before a large file is published, and throws to cancel it. */
-  BufferedFileStream(
-      Publisher publisher,
-      Supplier<CancellableFSDataOutputStream> openLargeFile,
-      Runnable checkLargeFile) {
-    this(publisher, new Buffer(openLargeFile), checkLargeFile);
+  BufferedFileStream(Publisher publisher, IOSupplier<CancellableFSDataOutputStream> openLargeFile) {
+    this(publisher, new Buffer(openLargeFile));
   }
 
-  private BufferedFileStream(Publisher publisher, Buffer buffer, Runnable checkLargeFile) {
+  private BufferedFileStream(Publisher publisher, Buffer buffer) {
     super(buffer);
     this.buffer = buffer;
     this.publisher = publisher;
-    this.checkLargeFile = checkLargeFile;
   }
 
   @Override
@@ -55,23 +50,16 @@ final class BufferedFileStream extends CancellableFSDataOutputStream {
     if (buffer.largeFile == null) {
       publisher.publishFile(buffer.memory.toByteArray());
     } else {
-      try {
-        // Completes the upload of the temporary file, so that only its rename follows the check.
-        buffer.largeFile.getWrappedStream().close();
-        checkLargeFile.run();
-        buffer.largeFile.close();
-      } finally {
-        buffer.largeFile.cancel();
-      }
+      buffer.largeFile.close();
     }
   }
 
   private static final class Buffer extends OutputStream {
-    private final Supplier<CancellableFSDataOutputStream> openLargeFile;
+    private final IOSupplier<CancellableFSDataOutputStream> openLargeFile;
     private final ByteArrayOutputStream memory = new ByteArrayOutputStream();
     private @Nullable CancellableFSDataOutputStream largeFile;
 
-    Buffer(Supplier<CancellableFSDataOutputStream> openLargeFile) {
+    Buffer(IOSupplier<CancellableFSDataOutputStream> openLargeFile) {
       this.openLargeFile = openLargeFile;
     }
 

@@ -16,6 +16,7 @@ import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
+import java.io.File;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointBucket {
   private static final Duration RETRY_PERIOD = Duration.ofMinutes(2);
+  private static final int MAX_UPLOAD_COUNT = 8;
 
   /** The errors with which a store refuses the condition of a PUT, as opposed to its sender. */
   private static final Pattern UNSUPPORTED_CONDITION =
@@ -48,10 +50,12 @@ final class CheckpointBucket {
   }
 
   private final ObjectStore store;
+  private final ObjectStore unhedgedStore;
   private volatile Support support = Support.UNKNOWN;
 
   CheckpointBucket(ObjectStore store) {
     this.store = new HedgingObjectStore(store, SystemScheduler.getInstance());
+    this.unhedgedStore = store;
   }
 
   Support getSupport() {
@@ -142,6 +146,32 @@ final class CheckpointBucket {
                   || awaitRequest(
                       () -> store.replaceIfMatch(getKey(path), content, current.get().etag()));
     }
+  }
+
+  /**
+   * Like {@link #replaceFile}, for the content of a local file. It is still atomic on a store that
+   * refuses the condition.
+   */
+  void uploadFile(Path path, File source, Runnable check) {
+    String key = getKey(path);
+    for (int uploadCount = 0; uploadCount < MAX_UPLOAD_COUNT; uploadCount++) {
+      Optional<String> etag = awaitRequest(() -> unhedgedStore.findEtag(key));
+      check.run();
+      try {
+        if (awaitRequest(() -> unhedgedStore.uploadFileIfMatch(key, source.toPath(), etag))) {
+          return;
+        }
+      } catch (StorageException e) {
+        if (!refusesCondition(e)) {
+          throw e;
+        }
+        check.run();
+        awaitRequest(() -> store.uploadFile(key, source.toPath()));
+        return;
+      }
+    }
+    throw new StorageException(
+        "%s changed during each of %s uploads".formatted(path, MAX_UPLOAD_COUNT), true);
   }
 
   void deleteFile(Path path) {

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes each checkpoint file on {@code s3a://} with one conditional PUT, where Spark's manager
  * writes a temporary file and renames it in about 25 requests. Spark's manager still serves other
- * schemes, stores without create-if-absent, large files, and most operations on directories. Both
- * write the same files. Thread-safe.
+ * schemes, stores without create-if-absent, large files that must not be overwritten, and most
+ * operations on directories. Both write the same files. Thread-safe.
  */
 public final class StoreCheckpointFileManager implements CheckpointFileManager {
   private static final String CLASS_KEY = "spark.sql.streaming.checkpointFileManagerClass";
@@ -110,8 +110,13 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
         store ->
             new BufferedFileStream(
                 content -> publishFile(path, content, overwrites),
-                openWithSpark,
-                () -> StateFiles.checkReplacement(store, path)),
+                () ->
+                    overwrites
+                        ? SpooledFileStream.openStream(
+                            file ->
+                                store.uploadFile(
+                                    path, file, () -> StateFiles.checkReplacement(store, path)))
+                        : openWithSpark.get()),
         openWithSpark);
   }
 

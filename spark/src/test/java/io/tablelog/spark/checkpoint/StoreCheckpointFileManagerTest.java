@@ -10,7 +10,6 @@ import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -183,9 +182,7 @@ class StoreCheckpointFileManagerTest {
       }
     }
 
-    KnownBugs.expectFailure(
-        "checkpoints-resumed-driver-deletes-state-file",
-        () -> assertThat(directory).isEmptyDirectory());
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

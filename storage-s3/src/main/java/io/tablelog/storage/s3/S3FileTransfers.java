@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
@@ -57,10 +59,30 @@ final class S3FileTransfers {
         byte[] bytes = input.readAllBytes();
         Retries.retryAction(() -> objects.putObject(key, bytes));
       } else {
-        uploadMultipart(key, input, byteCount);
+        uploadMultipart(key, input, byteCount, request -> {});
       }
     } catch (IOException e) {
       throw new StorageException("Cannot read the upload source " + source + ": " + e, false, e);
+    }
+  }
+
+  boolean uploadFileIfMatch(String key, Path source, Optional<String> expectedEtag) {
+    try (InputStream input = Files.newInputStream(source)) {
+      uploadMultipart(
+          key,
+          input,
+          Files.size(source),
+          request ->
+              expectedEtag.ifPresentOrElse(request::ifMatch, () -> request.ifNoneMatch("*")));
+      return true;
+    } catch (IOException e) {
+      throw new StorageException("Cannot read the upload source " + source + ": " + e, false, e);
+    } catch (StorageException e) {
+      if (e instanceof UploadLostException
+          || (e.getCause() instanceof S3Exception response && response.statusCode() == 412)) {
+        return false;
+      }
+      throw e;
     }
   }
 
@@ -79,7 +101,12 @@ final class S3FileTransfers {
     }
   }
 
-  private void uploadMultipart(String key, InputStream input, long byteCount) throws IOException {
+  private void uploadMultipart(
+      String key,
+      InputStream input,
+      long byteCount,
+      Consumer<CompleteMultipartUploadRequest.Builder> condition)
+      throws IOException {
     CreateMultipartUploadRequest.Builder start =
         transport.getWriteOptions().createUploadRequest().bucket(transport.getBucket()).key(key);
     String uploadId =
@@ -95,10 +122,10 @@ final class S3FileTransfers {
     try {
       int partBytes = (int) Math.max(MIN_PART_BYTES, byteCount / MAX_PART_COUNT + 1);
       List<CompletedPart> parts = new ArrayList<>();
-      for (long offset = 0; offset < byteCount; offset += partBytes) {
+      for (long offset = 0; offset == 0 || offset < byteCount; offset += partBytes) {
         parts.add(uploadPart(key, uploadId, parts.size() + 1, input.readNBytes(partBytes)));
       }
-      completeUpload(key, uploadId, parts);
+      completeUpload(key, uploadId, parts, condition);
     } catch (IOException | StorageException e) {
       try {
         var unused =
@@ -151,13 +178,18 @@ final class S3FileTransfers {
     return part.build();
   }
 
-  private void completeUpload(String key, String uploadId, List<CompletedPart> parts) {
+  private void completeUpload(
+      String key,
+      String uploadId,
+      List<CompletedPart> parts,
+      Consumer<CompleteMultipartUploadRequest.Builder> condition) {
     CompleteMultipartUploadRequest.Builder request =
         CompleteMultipartUploadRequest.builder()
             .bucket(transport.getBucket())
             .key(key)
             .uploadId(uploadId)
-            .multipartUpload(upload -> upload.parts(parts));
+            .multipartUpload(upload -> upload.parts(parts))
+            .applyMutation(condition);
     S3Transport.Call<?> call =
         (client, overrides) -> {
           try {

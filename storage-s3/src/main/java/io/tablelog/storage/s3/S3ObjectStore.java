@@ -121,6 +121,21 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> findEtag(String key) {
+    return readExecutor.submitOperation(
+        () ->
+            Retries.retryOperation(() -> objects.headObject(resolveKey(key)))
+                .map(response -> response.eTag()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> uploadFileIfMatch(
+      String key, Path source, Optional<String> expectedEtag) {
+    return bulkExecutor.submitOperation(
+        () -> transfers.uploadFileIfMatch(resolveKey(key), source, expectedEtag));
+  }
+
+  @Override
   public CompletableFuture<Void> downloadFile(String key, Path target) {
     return bulkExecutor.submitAction(() -> transfers.downloadFile(resolveKey(key), target));
   }
