@@ -180,6 +180,10 @@ public final class AsyncTable {
     return Failures.callTranslated(() -> new BatchHistory(session).findLastBatch(writerId));
   }
 
+  public CompletableFuture<List<String>> listWriterIds(String prefix) {
+    return Failures.callTranslated(() -> new BatchHistory(session).listWriterIds(prefix));
+  }
+
   public CompletableFuture<OptionalLong> findUndoingRestore(long version) {
     return Failures.callTranslated(() -> RestoreHistory.findUndoingRestore(session, version));
   }

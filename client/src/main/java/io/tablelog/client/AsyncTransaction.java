@@ -60,6 +60,7 @@ public final class AsyncTransaction {
 
   private Snapshot snapshot;
   private long restoredVersion;
+  private boolean dependsOnFileLayout;
   private @Nullable AlterTable alteration;
 
   /** Schema changes that the read version's definition already reflects. */
@@ -92,6 +93,13 @@ public final class AsyncTransaction {
   public void recordRead(Predicate predicate) {
     synchronized (commit) {
       recordBoundRead(snapshot.getVersion(), snapshot.bindPredicate(predicate));
+    }
+  }
+
+  public void recordFileLayoutRead() {
+    synchronized (commit) {
+      commit.checkModifiable();
+      dependsOnFileLayout = true;
     }
   }
 
@@ -434,7 +442,9 @@ public final class AsyncTransaction {
   private CommitRequest.Builder createRequest() {
     synchronized (commit) {
       CommitRequest.Builder request =
-          CommitRequest.newBuilder().setReadVersion(snapshot.getVersion());
+          CommitRequest.newBuilder()
+              .setReadVersion(snapshot.getVersion())
+              .setDependsOnFileLayout(dependsOnFileLayout);
       reads.forEach(predicate -> request.addReadPredicates(predicate.toProto()));
       hold.addHoldRequest(request);
       if (alteration != null) {

@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
@@ -12,6 +13,8 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.TableService;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -57,6 +60,29 @@ final class BatchHistory {
               return response.getMaximumBatchNumber() < 0
                   ? completedFuture(Optional.empty())
                   : findBatch(BatchId.of(writerId, response.getMaximumBatchNumber()));
+            });
+  }
+
+  CompletableFuture<List<String>> listWriterIds(String prefix) {
+    return collectWriterIds(ReadRequest.newBuilder(), prefix, new ArrayList<>());
+  }
+
+  private CompletableFuture<List<String>> collectWriterIds(
+      ReadRequest.Builder selection, String prefix, List<String> writerIds) {
+    String upperBound =
+        Iterables.getLast(writerIds, prefix + Character.toString(Character.MAX_CODE_POINT));
+    return lookUpBatch(selection.setIncludesPrecedingWriters(true), BatchId.of(upperBound, 0))
+        .thenCompose(
+            response -> {
+              List<String> matches =
+                  response.getPrecedingWriterIdsList().stream()
+                      .filter(writerId -> writerId.startsWith(prefix))
+                      .toList();
+              writerIds.addAll(matches);
+              return matches.isEmpty() || matches.size() < response.getPrecedingWriterIdsCount()
+                  ? completedFuture(writerIds)
+                  : collectWriterIds(
+                      TableSession.selectAtLeast(response.getVersion()), prefix, writerIds);
             });
   }
 

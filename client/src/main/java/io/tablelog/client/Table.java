@@ -212,6 +212,14 @@ public final class Table {
   }
 
   /**
+   * Returns the ids with {@code prefix} that have committed a batch, in descending order. A server
+   * of an earlier release reports none.
+   */
+  public List<String> listWriterIds(String prefix) {
+    return Blocking.awaitResult(table.listWriterIds(prefix));
+  }
+
+  /**
    * Returns the version of the restore that undid the commit in {@code version}, unless a later
    * restore brought that commit back. The batch of an undone commit is still a duplicate. If {@code
    * version} has expired, this reads the log from there to the oldest retained version.

@@ -51,6 +51,14 @@ public final class Transaction implements TableWrite {
   }
 
   /**
+   * Makes all reads conflict with a compaction too, for a result that depends on the files or
+   * positions of rows.
+   */
+  public void recordFileLayoutRead() {
+    transaction.recordFileLayoutRead();
+  }
+
+  /**
    * Returns the files that may match, records no read, and makes this transaction a compaction: the
    * added files must hold exactly the rows of the removed files. It cannot be mixed with recorded
    * reads.

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.cleanup.CleanupOptions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetryTest extends DirectModeFixture {
@@ -48,6 +51,25 @@ class RetryTest extends DirectModeFixture {
         .isInstanceOf(OperationMismatchException.class);
     assertThatThrownBy(() -> table.findDuplicate(BATCH.withSourceId("other"), "append"))
         .isInstanceOf(SourceIdMismatchException.class);
+  }
+
+  @Test
+  void listsWriterIdsOfCheckpointAndLogTail() {
+    List<String> expectedIds = new ArrayList<>();
+    for (int index = 0; index < 330; index++) {
+      String writerId = (index % 10 > 0 ? "job-" : index % 20 > 0 ? "a" : "z") + index;
+      table.commitFiles(List.of(), BatchId.of(writerId, index));
+      if (index % 10 > 0) {
+        expectedIds.add(writerId);
+      }
+      if (index == 10 || index == 310) {
+        var unused = table.writeCheckpoint();
+      }
+    }
+    table.commitFiles(List.of(), BatchId.of("job-1", 0));
+    expectedIds.sort(Comparator.reverseOrder());
+    assertThat(table.listWriterIds("job-")).isEqualTo(expectedIds);
+    assertThat(table.listWriterIds("b-")).isEmpty();
   }
 
   @Test

@@ -56,6 +56,19 @@ record BatchRow(byte[] writer, long batchNumber, long version, byte[] sourceId) 
     return new BatchRow(writer, Long.MAX_VALUE, 0, MINIMUM.sourceId);
   }
 
+  /** Returns a key between this row's writer and the preceding one. */
+  BatchRow getWriterLowerBound() {
+    return new BatchRow(writer, -1, 0, MINIMUM.sourceId);
+  }
+
+  long getIncarnation() {
+    return ByteBuffer.wrap(writer).getLong();
+  }
+
+  String getWriterId() {
+    return new String(writer, Long.BYTES, writer.length - Long.BYTES, UTF_8);
+  }
+
   boolean hasSameWriter(BatchRow other) {
     return Arrays.equals(writer, other.writer);
   }

@@ -98,6 +98,38 @@ public final class BatchRuns {
   }
 
   /**
+   * Returns, from each run, the {@code maxCount} greatest writer ids of {@code key}'s incarnation
+   * that are below its writer id.
+   */
+  public CompletableFuture<List<String>> listPrecedingWriters(BatchKey key, int maxCount) {
+    return Futures.collectResults(
+            listRuns(manifest).stream()
+                .map(run -> listPrecedingWriters(run, key, maxCount))
+                .toList())
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<String>> listPrecedingWriters(
+      BatchRun run, BatchKey key, int maxCount) {
+    List<BatchRow> rows = new ArrayList<>();
+    rows.add(BatchRow.fromRecord(BatchRecord.newBuilder().setKey(key).build()));
+    return Futures.repeatStep(
+            () -> {
+              BatchRow bound = rows.get(rows.size() - 1).getWriterLowerBound();
+              int segmentIndex =
+                  SegmentReader.findFloorIndex(
+                      run.getSegmentsList(), BatchSegment::getFirstKey, bound);
+              if (segmentIndex < 0 || rows.size() > maxCount) {
+                return CompletableFuture.completedFuture(false);
+              }
+              return new SegmentReader(store, run.getSegments(segmentIndex))
+                  .findFloor(bound)
+                  .thenApply(row -> row.getIncarnation() == key.getIncarnation() && rows.add(row));
+            })
+        .thenApply(unused -> rows.stream().skip(1).map(BatchRow::getWriterId).toList());
+  }
+
+  /**
    * Writes {@code newRecords} as a run and advances the merges, by an amount that depends on the
    * number of new records and not on the history. The result uses every object that was written.
    *

@@ -31,6 +31,7 @@ final class ReadSet {
 
   private final long readVersion;
   private final boolean restores;
+  private final boolean dependsOnFileLayout;
   private final boolean addsVectors;
   private final List<BoundPredicate> predicates;
   private final BoundPredicate indexedPredicates;
@@ -46,6 +47,7 @@ final class ReadSet {
     readVersion = request.getReadVersion();
     addsVectors = request.getRecord().getEntry().getData().getAdded().getDeletedRowCount() > 0;
     restores = request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE;
+    dependsOnFileLayout = restores || request.getDependsOnFileLayout();
     predicates =
         restores
             ? List.of(BoundPredicate.ALWAYS_TRUE)
@@ -67,6 +69,7 @@ final class ReadSet {
   private ReadSet(ReadSet removals) {
     readVersion = removals.readVersion;
     restores = false;
+    dependsOnFileLayout = false;
     addsVectors = false;
     predicates = List.of();
     indexedPredicates = BoundPredicate.ALWAYS_FALSE;
@@ -171,7 +174,8 @@ final class ReadSet {
   }
 
   private boolean changesReadRows(DataChange change) {
-    return !predicates.isEmpty() && (restores || change.getKind() != DataChange.Kind.COMPACTION);
+    return !predicates.isEmpty()
+        && (dependsOnFileLayout || change.getKind() != DataChange.Kind.COMPACTION);
   }
 
   /** Returns a predicate that matches all rows that the transaction has read. */

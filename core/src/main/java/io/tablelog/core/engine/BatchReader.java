@@ -9,10 +9,15 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectKeys;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Answers the parts of a read request that tell a resumed job what became of its batches. */
 final class BatchReader {
+
+  private static final int MAX_WRITER_COUNT = 256;
 
   private BatchReader() {}
 
@@ -24,6 +29,15 @@ final class BatchReader {
             ? addBatch(
                 state, BatchScopes.resolveKey(request.getBatch(), state.getHeader()), response)
             : completedFuture(null);
+    if (request.getIncludesPrecedingWriters()) {
+      added =
+          added
+              .thenCompose(
+                  unused ->
+                      listPrecedingWriters(
+                          state, BatchScopes.resolveKey(request.getBatch(), state.getHeader())))
+              .thenAccept(response::addAllPrecedingWriterIds);
+    }
     return request.getIncludesRestores()
         ? added
             .thenCompose(unused -> RestoreSearch.listRestores(request, state, log))
@@ -54,5 +68,26 @@ final class BatchReader {
                 response.setBatch(found);
               }
             });
+  }
+
+  private static CompletableFuture<List<String>> listPrecedingWriters(
+      TableState state, BatchKey key) {
+    Stream<String> recent =
+        state.tail().listBatchesAfter(0).stream()
+            .map(BatchRecord::getKey)
+            .filter(other -> other.getIncarnation() == key.getIncarnation())
+            .map(BatchKey::getWriterId)
+            .filter(writerId -> ObjectKeys.ORDER.compare(writerId, key.getWriterId()) < 0);
+    return state
+        .base()
+        .batches()
+        .listPrecedingWriters(key, MAX_WRITER_COUNT)
+        .thenApply(
+            stored ->
+                Stream.concat(stored.stream(), recent)
+                    .distinct()
+                    .sorted(ObjectKeys.ORDER.reversed())
+                    .limit(MAX_WRITER_COUNT)
+                    .toList());
   }
 }

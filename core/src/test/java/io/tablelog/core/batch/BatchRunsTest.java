@@ -14,6 +14,7 @@ import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectKeys;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +54,11 @@ class BatchRunsTest {
       }
       BatchRuns runs = openRuns();
       for (int probe = 0; probe < 30; probe++) {
-        assertLookup(runs, drawKey(random));
+        BatchKey key = drawKey(random);
+        assertLookup(runs, key);
+        if (probe == 0) {
+          assertPrecedingWriters(runs, key);
+        }
       }
     }
     BatchRuns runs = openRuns();
@@ -115,6 +120,24 @@ class BatchRunsTest {
     }
     assertThatThrownBy(() -> writeCheckpoint(List.of(), true))
         .hasCauseInstanceOf(DamagedPartException.class);
+  }
+
+  private void assertPrecedingWriters(BatchRuns runs, BatchKey key) {
+    List<String> expectedIds =
+        expectedRecords.keySet().stream()
+            .filter(other -> other.getIncarnation() == key.getIncarnation())
+            .map(BatchKey::getWriterId)
+            .filter(writerId -> ObjectKeys.ORDER.compare(writerId, key.getWriterId()) < 0)
+            .distinct()
+            .sorted(ObjectKeys.ORDER.reversed())
+            .limit(3)
+            .toList();
+    assertThat(
+            runs.listPrecedingWriters(key, 3).join().stream()
+                .distinct()
+                .sorted(ObjectKeys.ORDER.reversed())
+                .limit(3))
+        .isEqualTo(expectedIds);
   }
 
   private void assertLookup(BatchRuns runs, BatchKey key) {

@@ -139,8 +139,12 @@ final class StatementRun {
 
   /** Returns empty if the statement needs another round. */
   private Optional<Committed> tryCommit(@Nullable BatchId batch, boolean isLastPass) {
-    // The log does not refuse a commit for the compaction of a file that it only read.
-    boolean mayMissCompaction = statement.dependsOnFileLayout() && !hasAdvanced;
+    boolean dependsOnFileLayout = statement.dependsOnFileLayout();
+    if (dependsOnFileLayout && !otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
+      transaction.recordFileLayoutRead();
+    }
+    // A server of an earlier release ignores that declaration.
+    boolean mayMissCompaction = dependsOnFileLayout && !hasAdvanced;
     if (!isLastPass && (mayMissCompaction || delays.isStillConverging())) {
       return Optional.empty();
     }
