@@ -9,6 +9,7 @@ import io.tablelog.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
@@ -534,16 +535,35 @@ class RowChangeTest extends SparkFixture {
   void appliesTheSeedOfADataFrameFunction() throws Exception {
     List<String> tokens = new ArrayList<>();
     for (int run = 0; run < 2; run++) {
-      spark
-          .range(1, 2)
-          .as("s")
-          .mergeInto("t", functions.expr("t.id = s.id"))
-          .whenMatched()
-          .update(new Map1<>("v", functions.uuid(functions.lit(7L))))
-          .merge();
+      assignValue(functions.uuid(functions.lit(7L << 40)));
       tokens.addAll(queryRows("SELECT v FROM t WHERE id = 1"));
     }
     KnownBugs.expectFailure(
         "merge-seeded-uuid-accepted", () -> assertThat(tokens.get(1)).isEqualTo(tokens.get(0)));
+  }
+
+  @Test
+  void refusesASmallSeedOfADataFrameFunction() {
+    Column letters = functions.expr("array('a', 'b')");
+    for (Column seeded :
+        List.of(
+            functions.uuid(functions.lit(7L)),
+            functions.uuid(functions.lit(-7)),
+            functions.shuffle(letters, functions.lit(42)).cast("string"))) {
+      assertThatThrownBy(() -> assignValue(seeded)).hasMessageContaining("cannot honour the seed");
+    }
+    assignValue(functions.uuid());
+    assignValue(functions.shuffle(letters).cast("string"));
+    assertThat(queryRows("SELECT v FROM t WHERE id = 1")).containsAnyOf("[a, b]", "[b, a]");
+  }
+
+  private void assignValue(Column value) {
+    spark
+        .range(1, 2)
+        .as("s")
+        .mergeInto("t", functions.expr("t.id = s.id"))
+        .whenMatched()
+        .update(new Map1<>("v", value))
+        .merge();
   }
 }

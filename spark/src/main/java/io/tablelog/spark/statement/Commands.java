@@ -118,8 +118,8 @@ public final class Commands {
   }
 
   /**
-   * Returns a call of uuid or shuffle whose SQL text has a seed, from the assignments of a command
-   * that is not analyzed yet. The analyzer and the DataFrame API give every such call a seed.
+   * Returns a call of uuid or shuffle with a seed of its caller, from the assignments of a command
+   * that is not analyzed yet. The analyzer gives every such call a seed.
    */
   public static Optional<Expression> findSeededCall(LogicalPlan command) {
     return Seqs.stream(command.expressions())
@@ -129,10 +129,20 @@ public final class Commands {
 
   private static boolean isSeededCall(Expression node) {
     return node instanceof UnresolvedFunction call
-        && call.origin().line().isDefined()
         && ((call.nameParts().last().equalsIgnoreCase("uuid") && call.arguments().size() == 1)
             || (call.nameParts().last().equalsIgnoreCase("shuffle")
-                && call.arguments().size() == 2));
+                && call.arguments().size() == 2))
+        && (call.origin().line().isDefined() || !mayBeGeneratedSeed(call.arguments().last()));
+  }
+
+  /**
+   * The DataFrame API passes a random long if its caller gives no seed. One in 2^32 of those fits
+   * an int.
+   */
+  private static boolean mayBeGeneratedSeed(Expression seed) {
+    return seed instanceof Literal literal
+        && literal.value() instanceof Long value
+        && value != value.intValue();
   }
 
   public static IllegalArgumentException createSeedError(Expression call) {
