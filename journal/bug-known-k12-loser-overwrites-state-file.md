@@ -1,7 +1,6 @@
 # A paused driver overwrote its successor's state
 
-**Partly open.** Spark rebuilds the state when it replays a micro-batch whose output is committed, and two live drivers can both write it before either
-completes. For a nondeterministic query, state and output can then come from different attempts.
+**Partly open**, in the cases of the last section.
 
 **Found by** model-made directed tests of 9b1592aa.
 
@@ -12,4 +11,19 @@ completes. For a nondeterministic query, state and output can then come from dif
 **Fix.** The state of a completed micro-batch [cannot be replaced](bug-checkpoints-resumed-driver-deletes-state-file.md). Keeping the first state file was
 rejected, because a driver can die between that file and its commit.
 
-**Test.** `S3CheckpointTest.keepsTheStateOfACommittedMicroBatch`.
+A replay overwrote the state too, and needed only one crash: after a joined table had grown, `dropDuplicates` recorded a key that it never emitted. The sink
+therefore skips the stateful operators of a committed micro-batch if all of their files exist, and evaluates only its watermarks.
+
+**Cost.** Up to three existence checks for each state store in a replay, whose progress report has no state metrics.
+
+**Test.** `S3CheckpointTest.keepsTheStateOfACommittedMicroBatch`, `StreamRecoveryTest.keepsStateOfTheAttemptThatCommitted` and `emitsKeyThatOnlyAReplayWouldHaveJoined`.
+
+## What remains
+
+These reasons come from reading Spark's source.
+
+- In `foreachBatch` the user's function evaluates the operators, and Spark fails a micro-batch in which a state store does not commit.
+- State checkpoint format 2 needs the ids that the tasks report, and a watermark above a stateful operator needs its output. After `ADD JAR` the rule is absent.
+- Two live drivers write the same file names before either commits, so the files, and their checksum files, can come from both.
+
+Failing a replay whose output differs was rejected, because `dropDuplicates` may legitimately keep another row of the same key.

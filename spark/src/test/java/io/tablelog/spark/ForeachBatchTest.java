@@ -1,5 +1,6 @@
 package io.tablelog.spark;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
@@ -42,6 +43,46 @@ class ForeachBatchTest extends StreamFixture {
     runSql("INSERT INTO input VALUES (1, 'a'), (4, 'a')");
     runQuery(readInput().dropDuplicates(), appendOnAnotherThread(source));
     assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
+  void identifiesCollectedRowsWhoseBatchNumberIsNotTheEpoch() throws Exception {
+    VoidFunction2<Dataset<Row>, Long> append =
+        (rows, epoch) -> appendOnAnotherThread(RowSource.COLLECTED_ROWS).call(rows, epoch + 100);
+    runQuery(readInput(), append);
+    deleteFromCheckpoint("commits/0");
+    runQuery(readInput().selectExpr("id", "uuid() AS p"), append);
+    deleteCheckpoint();
+    runQuery(readInput(), append);
+    deleteCheckpoint();
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> runQuery(readInput(), append))
+          .hasStackTraceContaining("with other rows");
+    }
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void recognizesRerunsThatDoNotFitTheSchema() throws Exception {
+    VoidFunction2<Dataset<Row>, Long> write =
+        (rows, epoch) -> {
+          rows.createOrReplaceTempView("changes");
+          var session = rows.sparkSession();
+          session.sql("INSERT INTO output WITH (txnAppId 'insert', txnVersion '0') TABLE changes");
+          session.conf().set("spark.tablelog.writerId", "merge");
+          session.conf().set("spark.tablelog.batchNumber", epoch);
+          session.sql(
+              "MERGE INTO output t USING changes s ON t.id = s.id WHEN MATCHED THEN UPDATE SET *");
+        };
+    runQuery(readInput(), write);
+    deleteFromCheckpoint("commits/0");
+    runSql("ALTER TABLE output ADD COLUMN tag STRING");
+    long expectedVersion = getVersion("output");
+    runQuery(readInput(), write);
+    assertThat(getVersion("output")).isEqualTo(expectedVersion);
+    deleteCheckpoint();
+    assertEveryRunRefused(readInput(), write);
   }
 
   @Test

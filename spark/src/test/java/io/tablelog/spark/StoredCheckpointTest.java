@@ -7,12 +7,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.SourceIdMismatchException;
-import io.tablelog.testing.KnownBugs;
 import java.io.File;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.fs.FileUtil;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -164,8 +165,35 @@ class StoredCheckpointTest extends SparkFixture {
   @Test
   void refusesNewCheckpointOfQueryThatStoredNoFingerprint() throws Exception {
     CheckpointFixture streams = extractFixture();
-    KnownBugs.expectFailure(
-        "spark-stream-without-fingerprint-doubles-rows",
-        () -> assertThatThrownBy(() -> streams.runStream("default_id", "new")));
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> streams.runStream("default_id", "new"))
+          .hasMessageContainingAll("stored no fingerprint", "writer-id");
+    }
+    assertThat(queryRows("SELECT id FROM default_id")).containsExactlyInAnyOrder("1", "2", "3");
+    runStream(readShiftedIds(), "default_id", "shifted", Map.of("writer-id", "shifted"));
+    runSql("TRUNCATE TABLE default_id");
+    streams.runStream("default_id", "new");
+    runStream(readShiftedIds(), "default_id", "shifted", Map.of());
+    assertThat(queryRows("SELECT id FROM default_id")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void storesFingerprintOfResumedCheckpoint() throws Exception {
+    CheckpointFixture streams = extractFixture();
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    streams.runStream("default_id", "default_id");
+    assertThatThrownBy(() -> streams.runStream("default_id", "new"))
+        .hasMessageContaining("The same query has written");
+    runStream(readShiftedIds(), "default_id", "shifted", Map.of());
+    long version = getVersion("default_id");
+    runSql("INSERT INTO input VALUES (5, 'a')");
+    streams.runStream("default_id", "default_id");
+    assertThat(getVersion("default_id")).isEqualTo(version + 1);
+    assertThat(queryRows("SELECT id FROM default_id"))
+        .containsExactlyInAnyOrder("1", "2", "3", "4", "5", "11", "12", "13", "14");
+  }
+
+  private Dataset<Row> readShiftedIds() {
+    return spark.readStream().table("input").selectExpr("id + 10 AS id", "p");
   }
 }

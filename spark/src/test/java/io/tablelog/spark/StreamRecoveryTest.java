@@ -185,18 +185,68 @@ class StreamRecoveryTest extends StreamFixture {
     deduplicateShiftedIds(200);
     runSql("INSERT INTO input VALUES (1, 'a')");
     deduplicateShiftedIds(100);
+    assertOutput("101", "102", "103");
+  }
+
+  @Test
+  void emitsKeyThatOnlyAReplayWouldHaveJoined() throws Exception {
+    runSql("CREATE TABLE users AS SELECT 1L AS id");
+    deduplicateKnownUsers();
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO users VALUES (2)", "INSERT INTO input VALUES (2, 'b')");
+    deduplicateKnownUsers();
+    assertOutput("1", "2");
+  }
+
+  private void deduplicateKnownUsers() throws Exception {
+    runStream(
+        readInput().join(spark.table("users"), "id").dropDuplicates(),
+        "output",
+        "checkpoint",
+        Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void advancesWatermarkInReplay(boolean lacksStateFile) throws Exception {
+    Dataset<Row> windows =
+        readInput()
+            .selectExpr("id", "timestamp_seconds(id * 60) AS seen")
+            .withWatermark("seen", "1 second")
+            .groupBy(functions.expr("window(seen, '1 second')"))
+            .agg(functions.expr("sum(id) AS id"))
+            .select("id");
+    spark.conf().set("spark.sql.streaming.noDataMicroBatches.enabled", false);
+    runStream(windows, "output", "checkpoint", Map.of());
+    assertOutput();
+    deleteFromCheckpoint("commits/0");
+    if (lacksStateFile) {
+      deleteFromCheckpoint("state/0/1/1.delta");
+    }
+    spark.conf().set("spark.sql.streaming.noDataMicroBatches.enabled", true);
+    runStream(windows, "output", "checkpoint", Map.of());
+    assertOutput("1", "2");
+  }
+
+  @Test
+  void keepsStateOfTheForeachBatchAttemptThatCommitted() throws Exception {
+    appendEachBatch(readDistinctShiftedIds(100));
+    deleteFromCheckpoint("commits/0");
+    appendEachBatch(readDistinctShiftedIds(200));
+    runSql("INSERT INTO input VALUES (1, 'a')");
+    appendEachBatch(readDistinctShiftedIds(100));
     KnownBugs.expectFailure(
         "known-k12-loser-overwrites-state-file", () -> assertOutput("101", "102", "103"));
   }
 
   /** Runs a query whose key depends on the run. */
   private void deduplicateShiftedIds(long offset) throws Exception {
+    runStream(readDistinctShiftedIds(offset), "output", "checkpoint", Map.of());
+  }
+
+  private Dataset<Row> readDistinctShiftedIds(long offset) {
     spark.udf().register("shift_id", (UDF1<Long, Long>) id -> id + offset, DataTypes.LongType);
-    runStream(
-        readInput().selectExpr("shift_id(id) AS id").dropDuplicates(),
-        "output",
-        "checkpoint",
-        Map.of());
+    return readInput().selectExpr("shift_id(id) AS id").dropDuplicates();
   }
 
   @Test

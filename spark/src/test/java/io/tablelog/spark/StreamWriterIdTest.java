@@ -91,6 +91,36 @@ class StreamWriterIdTest extends StreamFixture {
     assertOutput("1", "2", "3", "4", "5");
   }
 
+  @Test
+  void identifiesRddOfFilesByItsPaths() throws Exception {
+    Path first = Files.writeString(directory.resolve("first.txt"), "1");
+    Path second = Files.writeString(directory.resolve("second.txt"), "2");
+    runStream(joinTextFile(first), "output", "first", Map.of());
+    runStream(joinTextFile(second), "output", "second", Map.of());
+    Files.writeString(first, "1\n3");
+    assertThatThrownBy(() -> runStream(joinTextFile(first), "output", "third", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+    assertOutput("1", "2");
+  }
+
+  private Dataset<Row> joinTextFile(Path file) {
+    var rows =
+        JavaSparkContext.fromSparkContext(spark.sparkContext())
+            .textFile(file.toString())
+            .map(line -> RowFactory.create(Long.parseLong(line)));
+    return readInput().join(spark.createDataFrame(rows, StructType.fromDDL("id BIGINT")), "id");
+  }
+
+  @Test
+  void acceptsNewQueryBesideOneThatDoesNotRepeatItsInput() throws Exception {
+    Dataset<Row> appends = spark.readStream().option("starting-version", "latest").table("input");
+    runStream(appends, "output", "latest", Map.of());
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    runStream(appends, "output", "latest", Map.of());
+    runStream(readInput().where("id < 4"), "output", "backfill", Map.of());
+    assertOutput("1", "2", "3", "4");
+  }
+
   /** PySpark's createDataFrame has the same plan. */
   private Dataset<Row> joinCollection(Long... ids) {
     var rows =

@@ -44,4 +44,9 @@ record HoldAwareExecution(Execution engine, Transaction transaction) implements 
             : engine;
     return execution.runTasks(description, tasks);
   }
+
+  @Override
+  public boolean usesOtherProcesses() {
+    return engine.usesOtherProcesses() && !transaction.isHolding();
+  }
 }

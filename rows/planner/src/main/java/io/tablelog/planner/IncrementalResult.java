@@ -1,8 +1,11 @@
 package io.tablelog.planner;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Prefetcher;
@@ -24,6 +27,7 @@ import io.tablelog.planner.task.OutputSegment;
 import io.tablelog.planner.task.Removal;
 import io.tablelog.planner.task.RowRemover;
 import io.tablelog.planner.task.StatementPlan;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +136,14 @@ final class IncrementalResult {
             }
           });
     }
-    List<MatchTask.Result> results = execution.runTasks("Changing rows", tasks);
+    List<MatchTask.Result> results =
+        runWritingTasks(
+            "Changing rows",
+            tasks,
+            result ->
+                Iterables.concat(
+                    result.writes().outputs(),
+                    Iterables.concat(result.writes().replacements().values())));
     for (int index = 0; index < results.size(); index++) {
       applyWrites(assignments.get(index).inputs(), results.get(index).writes());
     }
@@ -208,7 +219,8 @@ final class IncrementalResult {
     for (List<Removal> group : TaskAssignment.splitItems(removals, remover::getWeight, execution)) {
       tasks.add(() -> remover.removeRows(group));
     }
-    return CompletableFuture.completedFuture(execution.runTasks("Retracting rows", tasks));
+    return CompletableFuture.completedFuture(
+        runWritingTasks("Retracting rows", tasks, files -> Iterables.concat(files.values())));
   }
 
   private void insertRows(StatementPlan roundPlan, RoaringBitmap sourceIndexes) {
@@ -223,11 +235,24 @@ final class IncrementalResult {
     SerializableSupplier<StatementPlan> sharedPlan = broadcastPlan.get();
     List<SerializableSupplier<InsertTask.Result>> tasks = new ArrayList<>();
     blocks.forEach(block -> tasks.add(() -> InsertTask.insertRows(sharedPlan.get(), block.get())));
-    execution.runTasks("Inserting rows", tasks).forEach(this::addInserts);
+    runWritingTasks("Inserting rows", tasks, InsertTask.Result::files).forEach(this::addInserts);
   }
 
   private void addInserts(InsertTask.Result result) {
     edits.addOutputs(result.files());
     insertedSegments.addAll(result.segments());
+  }
+
+  private <T extends Serializable> List<T> runWritingTasks(
+      String description,
+      List<SerializableSupplier<T>> tasks,
+      Function<T, Iterable<DataFile>> listFiles) {
+    List<T> results = execution.runTasks(description, tasks);
+    if (execution.usesOtherProcesses()) {
+      TaskUploads.checkUploads(
+          plan.engine().getTableStore(),
+          results.stream().map(listFiles).<List<DataFile>>map(ImmutableList::copyOf).toList());
+    }
+    return results;
   }
 }

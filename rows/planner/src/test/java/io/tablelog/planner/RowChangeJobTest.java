@@ -17,7 +17,6 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -128,8 +127,43 @@ class RowChangeJobTest {
             });
     long initialVersion = table.getTable().getSnapshot().getVersion();
     assertThat(job.commitWithoutBatchId().version()).isEqualTo(initialVersion + 2);
-    KnownBugs.expectFailure(
-        "merge-file-column-stale-after-compaction", () -> assertThat(runCount).hasValue(2));
+    assertThat(runCount).hasValue(2);
+  }
+
+  @Test
+  void commitsNothingIfTasksUploadToAnotherStore() {
+    table.appendRows(createRows(0, 10));
+    long expectedVersion = table.getTable().getSnapshot().getVersion();
+    Execution remote =
+        Reflection.newProxy(
+            Execution.class,
+            (proxy, method, arguments) -> {
+              List<String> formerKeys = listDataKeys();
+              Object result = method.invoke(TASKS_ONLY, arguments);
+              table
+                  .getTable()
+                  .getObjectStore()
+                  .deleteObjects(
+                      listDataKeys().stream().filter(key -> !formerKeys.contains(key)).toList())
+                  .join();
+              return result;
+            });
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            NO_DELAYS,
+            transaction ->
+                createStatement(Merge.createUpsert(createRows(0, 2)), remote, round -> {}));
+    assertThatThrownBy(job::commitWithoutBatchId)
+        .hasMessageContaining("the driver does not find it");
+    assertThat(table.getTable().getSnapshot().getVersion()).isEqualTo(expectedVersion);
+  }
+
+  private List<String> listDataKeys() {
+    return table.getTable().getObjectStore().listObjects("data/", "").join().objects().stream()
+        .map(object -> object.key())
+        .toList();
   }
 
   @Test

@@ -88,4 +88,9 @@ record SerializingExecution(int parallelism, long maxBroadcastByteCount, long ma
       throw new IllegalStateException(e);
     }
   }
+
+  @Override
+  public boolean usesOtherProcesses() {
+    return true;
+  }
 }

@@ -88,4 +88,9 @@ final class SparkExecution implements Execution, AutoCloseable {
   public void close() {
     broadcasts.forEach(Broadcast::destroy);
   }
+
+  @Override
+  public boolean usesOtherProcesses() {
+    return !context.isLocal();
+  }
 }

@@ -2,6 +2,7 @@ package io.tablelog.spark.extension;
 
 import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
 import io.tablelog.spark.write.HideOverwriteConditions;
+import io.tablelog.spark.write.KeepCommittedState;
 import org.apache.spark.sql.SparkSessionExtensions;
 
 /** Lists the rules. Unlike {@link TablelogExtensions}, it links only on a supported Spark. */
@@ -32,5 +33,6 @@ final class SessionRules {
     extensions.injectPlannerStrategy(session -> new SerializeCacheRefreshes());
     extensions.injectPlannerStrategy(session -> new KeepCachedNaNs());
     extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());
+    extensions.injectColumnar(session -> new KeepCommittedState());
   }
 }

@@ -1,9 +1,12 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.client.Table;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.statement.Commands;
 import io.tablelog.spark.statement.StatementRunner;
+import io.tablelog.spark.write.BatchIds;
 import io.tablelog.spark.write.RetryableWrite;
 import io.tablelog.spark.write.WriteStatements;
 import java.util.Map;
@@ -26,10 +29,10 @@ final class SkipCommittedStatements extends Rule<LogicalPlan> {
     if (plan instanceof Union) {
       return plan.mapChildren(this::apply);
     }
-    return planRerun(plan).<LogicalPlan>map(CommittedStatement::new).orElse(plan);
+    return planRerun(plan).orElse(plan);
   }
 
-  private static Optional<Runnable> planRerun(LogicalPlan statement) {
+  private static Optional<LogicalPlan> planRerun(LogicalPlan statement) {
     if (statement.getTagValue(LOOKED_UP).isDefined()) {
       return Optional.empty();
     } else if (WriteStatements.findTarget(statement).orElse(null)
@@ -50,16 +53,43 @@ final class SkipCommittedStatements extends Rule<LogicalPlan> {
         : Optional.empty();
   }
 
-  private static Optional<Runnable> planRerun(
+  private static Optional<LogicalPlan> planRerun(
       LogicalPlan statement, LogicalPlan target, Map<String, String> options, String operation) {
     statement.setTagValue(LOOKED_UP, true);
-    // The batch id of a write in foreachBatch depends on its input, which is not resolved yet.
-    if (!RetryableWrite.hasValidBatchId(options)
-        || StreamingQueries.listForeachBatchQueries().findAny().isPresent()) {
+    if (!RetryableWrite.hasValidBatchId(options)) {
       return Optional.empty();
     }
     return Relations.resolveTablelogRelation(target)
         .map(relation -> ((VersionedTable) relation.table()).getTableVersion().table())
-        .flatMap(table -> RetryableWrite.planRerun(table, options, operation));
+        .flatMap(
+            table ->
+                StreamingQueries.listForeachBatchQueries().findAny().isPresent()
+                    ? planDeferredRerun(statement, table, options, operation)
+                    : RetryableWrite.planRerun(table, options, operation)
+                        .map(CommittedStatement::new));
+  }
+
+  /**
+   * Beside foreachBatch, the source id depends on the input of the executing statement, so it is
+   * compared during the execution.
+   */
+  private static Optional<LogicalPlan> planDeferredRerun(
+      LogicalPlan statement, Table table, Map<String, String> options, String operation) {
+    if (!BatchIds.isCommitted(table, options)) {
+      return Optional.empty();
+    }
+    LogicalPlan rerun =
+        new CommittedStatement(
+            () ->
+                RetryableWrite.planRerun(table, options, operation)
+                    .orElseThrow(
+                        () ->
+                            new IllegalStateException(
+                                "The batch id changed after the statement was planned; run it again"))
+                    .run());
+    rerun.setTagValue(
+        StreamingQueries.SKIPPED_INPUTS,
+        Seqs.stream(statement.children()).map(Relations::analyzePlan).toList());
+    return Optional.of(rerun);
   }
 }

@@ -8,6 +8,7 @@ import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.FileGroup;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.copy.FileCopy;
+import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.spark.session.TableFiles;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
@@ -44,9 +45,13 @@ record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
                             Utils.deserialize(group, FileCopy.class.getClassLoader()),
                             options)))
             .collect();
-    return copies.stream()
-        .map(copy -> Utils.<FileCopy>deserialize(copy, FileCopy.class.getClassLoader()))
-        .toList();
+    List<FileCopy> results =
+        copies.stream()
+            .map(copy -> Utils.<FileCopy>deserialize(copy, FileCopy.class.getClassLoader()))
+            .toList();
+    TaskUploads.checkUploads(
+        table.getObjectStore(), results.stream().map(FileCopy::outputs).toList());
+    return results;
   }
 
   private static FileCopy copyGroup(

@@ -1,20 +1,27 @@
 package io.tablelog.spark.session;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Finds the running streaming query, which Spark's connector interfaces do not expose. */
 public final class StreamingQueries {
+  /** The input of a statement that has been replaced by a node without children. */
+  public static final TreeNodeTag<List<LogicalPlan>> SKIPPED_INPUTS =
+      new TreeNodeTag<>("tablelog.skippedInputs");
+
   private StreamingQueries() {}
 
   /**
@@ -60,7 +67,7 @@ public final class StreamingQueries {
     IncrementalExecution microBatch = query.lastExecution();
     return microBatch != null
         && DriverResources.getCurrent().findExecution().stream()
-            .flatMap(statement -> listNodes(statement.logical()))
+            .flatMap(statement -> listStatementNodes(statement.logical()))
             .anyMatch(
                 node ->
                     node instanceof LogicalRDD rows
@@ -88,5 +95,15 @@ public final class StreamingQueries {
   /** Returns {@code plan} and its descendants. */
   public static Stream<LogicalPlan> listNodes(LogicalPlan plan) {
     return CollectionConverters.asJava(plan.map(node -> node)).stream();
+  }
+
+  /** Like {@link #listNodes}, with the nodes of the {@link #SKIPPED_INPUTS}. */
+  public static Stream<LogicalPlan> listStatementNodes(LogicalPlan statement) {
+    return listNodes(statement)
+        .flatMap(
+            node ->
+                OptionConverters.toJava(node.getTagValue(SKIPPED_INPUTS))
+                    .map(inputs -> inputs.stream().flatMap(StreamingQueries::listNodes))
+                    .orElseGet(() -> Stream.of(node)));
   }
 }

@@ -61,17 +61,30 @@ public final class BatchIds {
   /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
   public static JobResult commitJob(Job job, Map<String, String> options) {
     Optional<BatchId> batch = takeBatchId(options);
-    if (findMicroBatch().isPresent()) {
+    if (findMicroBatch().isPresent() || batch.filter(CollectedRows::hasRowHash).isPresent()) {
       checkRetry(job, batch);
     }
     JobResult result =
-        callInterruptibly(() -> batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
+        callInterruptibly(
+            () ->
+                batch
+                    .map(id -> job.commitBatch(omitCheckedRowHash(job, id)))
+                    .orElseGet(job::commitWithoutBatchId));
     if (result.duplicate()) {
       checkRetry(job, batch);
       StreamingQueries.advanceState();
     }
     CommitReports.storeCommit(new Committed(result.version(), result.duplicate(), result.undone()));
     return result;
+  }
+
+  /** A replay may have other rows, which the job's own lookup would refuse. */
+  private static BatchId omitCheckedRowHash(Job job, BatchId batch) {
+    return CollectedRows.hasRowHash(batch)
+            && job instanceof TableJob change
+            && change.getTable().findBatch(batch).isPresent()
+        ? batch.withSourceId("")
+        : batch;
   }
 
   /** The job's own lookup lacks the checks of a micro-batch. */
@@ -88,6 +101,13 @@ public final class BatchIds {
         () ->
             findBatchId(options)
                 .flatMap(batch -> ForeachBatchRetries.findDuplicate(table, batch, operation)));
+  }
+
+  /**
+   * Returns whether any commit has the writer id and batch number of a write with {@code options}.
+   */
+  public static boolean isCommitted(Table table, Map<String, String> options) {
+    return callInterruptibly(() -> findBatchId(options).flatMap(table::findBatch)).isPresent();
   }
 
   static Optional<BatchId> findBatchId(Map<String, String> options) {
@@ -116,6 +136,7 @@ public final class BatchIds {
         values
             .findValue(SOURCE_ID)
             .or(() -> findMicroBatch().map(MicroBatch::getSourceId))
+            .or(CollectedRows::findSourceId)
             .orElse("");
     return Optional.of(BatchId.of(writerId.get(), batchNumber.get()).withSourceId(sourceId));
   }

@@ -1,5 +1,6 @@
 package io.tablelog.spark.write;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -38,8 +39,10 @@ final class ForeachBatchRetries {
    */
   static Optional<Committed> findDuplicate(Table table, BatchId batch, String operation) {
     Optional<StreamExecution> query = StreamingQueries.findCurrentQuery();
-    if (query.isEmpty() && batch.sourceId().isEmpty()) {
+    if (query.isEmpty() && (batch.sourceId().isEmpty() || CollectedRows.hasRowHash(batch))) {
       checkRunningMicroBatches(table, batch);
+      checkCollectedRows(table, batch);
+      return table.findDuplicate(batch.withSourceId(""), operation);
     }
     Optional<MicroBatch> origin =
         query
@@ -98,5 +101,27 @@ final class ForeachBatchRetries {
         && candidates.stream().noneMatch(running -> running.madeCommit(table, original.get()))) {
       throw candidates.get(0).createReuseError(table, original.get());
     }
+  }
+
+  /** Other rows than the original's are a retry only if a running micro-batch can have made it. */
+  private static void checkCollectedRows(Table table, BatchId batch) {
+    if (!CollectedRows.hasRowHash(batch)) {
+      return;
+    }
+    table
+        .findBatch(batch)
+        .filter(original -> CollectedRows.hasRowHash(original.batch()))
+        .ifPresent(
+            original ->
+                checkState(
+                    original.batch().sourceId().equals(batch.sourceId())
+                        || StreamingQueries.listForeachBatchQueries()
+                            .map(MicroBatch::of)
+                            .anyMatch(running -> running.madeCommit(table, original)),
+                    "Batch %s of writerId=%s was committed as version %s of table %s with other rows; nothing was committed. If foreachBatch makes this write, its checkpoint is new or was rolled back: use the checkpoint that wrote that version, or a new writer id. If this is the rerun of another job, set source-id to the empty string",
+                    batch.batchNumber(),
+                    batch.writerId(),
+                    original.version(),
+                    table.getName()));
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -53,6 +54,7 @@ final class GeneratedWriterIds {
       checkRowsRemoved(table, firstBatches);
       formerWriters.add(newest);
     }
+    DefaultWriterIds.checkAllRegistered(table, batch);
     if (!FirstReleaseSinks.allowsRollback(query)) {
       return new WriterChange(next.writerId(), formerWriters);
     }
@@ -61,15 +63,54 @@ final class GeneratedWriterIds {
     return new WriterChange(batch.getDefaultWriterId(), formerWriters);
   }
 
+  /**
+   * Makes a generation of the fingerprint of {@code query} name its default writer id, unless one
+   * does.
+   */
+  static void storeFingerprint(StreamExecution query, Table table, MicroBatch batch) {
+    List<String> fingerprints = QueryFingerprints.computeFingerprints(query);
+    if (fingerprints.isEmpty()) {
+      return;
+    }
+    int generation = 0;
+    while (!claimGeneration(table, formatWriterId(fingerprints.get(0), generation), batch)) {
+      generation++;
+    }
+  }
+
+  private static boolean claimGeneration(Table table, String generationId, MicroBatch batch) {
+    BatchId first = BatchId.of(generationId, 0);
+    SinkCheckpoint start = new SinkCheckpoint(batch.getDefaultWriterId(), 0);
+    Optional<CommittedBatch> commit = table.findBatch(first);
+    if (commit.isPresent()) {
+      return commit
+          .flatMap(WriterFence::parseFence)
+          .map(WriterFence::successor)
+          .equals(Optional.of(start));
+    }
+    try {
+      WriterFence.commitFence(table, first, batch, start);
+      return true;
+    } catch (BatchReusedException e) {
+      return false;
+    }
+  }
+
   /** Checks the generations that began with {@code firstBatches}, from the newest to the oldest. */
   private static void checkRowsRemoved(Table table, List<CommittedBatch> firstBatches) {
     Snapshot head = table.getSnapshot();
     if (head.getRowCount() == 0) {
       return;
     }
+    long emptyVersion = 0;
     for (CommittedBatch first : firstBatches) {
+      List<SinkWriter> chain = loadChain(table, first);
+      // Generations that storeFingerprint has added can have written concurrently.
+      if (emptyVersion > 0 && findLastWrite(chain) < emptyVersion) {
+        continue;
+      }
       checkState(
-          loadChain(table, first).stream().allMatch(SinkWriter::isUndone),
+          chain.stream().allMatch(SinkWriter::isUndone),
           "The same query has written to table %s from another checkpoint, starting in version %s, and would write its input again. Use that checkpoint, empty the table, or set a new writer-id to write the input again. Queries that differ only in their names or in user-defined code also need their own writer-id",
           table.getName(),
           first.version());
@@ -77,9 +118,18 @@ final class GeneratedWriterIds {
       if (restore.isPresent()
           && restore.getAsLong() >= head.getOldestRetainedVersion()
           && table.getSnapshotAt(restore.getAsLong()).getRowCount() == 0) {
-        return;
+        emptyVersion = Math.max(emptyVersion, restore.getAsLong());
       }
     }
+  }
+
+  /** Returns the version of the last micro-batch of {@code chain}, or 0 if it has only fences. */
+  private static long findLastWrite(List<SinkWriter> chain) {
+    return chain.stream()
+        .flatMap(writer -> writer.findLastMicroBatch().stream())
+        .mapToLong(CommittedBatch::version)
+        .max()
+        .orElse(0);
   }
 
   private static List<SinkWriter> loadChain(Table table, CommittedBatch first) {

@@ -103,7 +103,7 @@ record MicroBatch(
 
   /** Returns whether an earlier attempt of this micro-batch made the commit {@code original}. */
   boolean madeCommit(Table table, CommittedBatch original) {
-    String sourceId = original.batch().sourceId();
+    String sourceId = getMicroBatchId(original);
     if (!sourceId.isEmpty() && !sourceId.equals(offsetHash)) {
       return sourceId.equals(getSourceId());
     }
@@ -119,7 +119,15 @@ record MicroBatch(
 
   /** Like {@link #madeCommit}, for the sink, whose commits have a source id in every release. */
   boolean madeSinkCommit(Table table, CommittedBatch original) {
-    return !original.batch().sourceId().isEmpty() && madeCommit(table, original);
+    return !getMicroBatchId(original).isEmpty() && madeCommit(table, original);
+  }
+
+  /**
+   * Returns the source id of {@code commit}, unless that is a hash of rows, which names no
+   * micro-batch.
+   */
+  private static String getMicroBatchId(CommittedBatch commit) {
+    return CollectedRows.hasRowHash(commit.batch()) ? "" : commit.batch().sourceId();
   }
 
   /** Returns whether this micro-batch may have been planned before {@code commitTime}. */

@@ -5,6 +5,7 @@ import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
@@ -23,6 +24,7 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
@@ -70,6 +72,8 @@ final class MicroBatchWrite implements StreamingWrite {
   private final OptionValues options;
   private final String operation;
   private final @Nullable Replacement replacement;
+  private final Supplier<Optional<Committed>> originalCommit =
+      Suppliers.memoize(this::beginMicroBatch);
   private @Nullable StartedWrite started;
 
   private record StartedWrite(
@@ -89,7 +93,27 @@ final class MicroBatchWrite implements StreamingWrite {
         .orElse(false);
   }
 
-  /** A duplicate still runs its tasks, because they also rebuild the query's state. */
+  /** Returns whether this may be the replay of a micro-batch, with which only a run can begin. */
+  boolean mayBeReplay() {
+    return !run.isStarted();
+  }
+
+  boolean isDuplicate() {
+    return callInterruptibly(originalCommit).isPresent();
+  }
+
+  private Optional<Committed> beginMicroBatch() {
+    // A run's first micro-batch opens the handle's lease concurrently with its checks.
+    if (replacement == null && !run.isStarted()) {
+      var unused = table.beginAppendAsync().thenAccept(Append::close);
+    }
+    return run.beginMicroBatch(query, table, options.findValue(BatchIds.WRITER_ID), operation);
+  }
+
+  /**
+   * A duplicate still runs its tasks, which rebuild any state that {@link KeepCommittedState} does
+   * not find.
+   */
   @Override
   public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo physicalInfo) {
     StartedWrite write = callInterruptibly(this::startWrite);
@@ -102,12 +126,7 @@ final class MicroBatchWrite implements StreamingWrite {
   }
 
   private StartedWrite startWrite() {
-    // A run's first micro-batch opens the handle's lease concurrently with its checks.
-    if (replacement == null && !run.isStarted()) {
-      var unused = table.beginAppendAsync().thenAccept(Append::close);
-    }
-    Optional<Committed> duplicate =
-        run.beginMicroBatch(query, table, options.findValue(BatchIds.WRITER_ID), operation);
+    Optional<Committed> duplicate = originalCommit.get();
     TableVersion target =
         run.resolveTarget(
             () ->
@@ -144,7 +163,10 @@ final class MicroBatchWrite implements StreamingWrite {
     if (FirstReleaseSinks.allowsRollback(query) && !info.options().containsKey("writer-id")) {
       FirstReleaseSinks.fenceReplay(table, MicroBatch.of(query), batch.writerId());
     }
-    return write.commit().commitFiles(PartitionedWrite.collectFiles(messages), Optional.of(batch));
+    return write
+        .commit()
+        .commitFiles(
+            PartitionedWrite.collectFiles(write.target().getFiles(), messages), Optional.of(batch));
   }
 
   private DefinitionCheck createDefinitionCheck(Schema planned) {

@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.session.TableFiles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,7 +59,8 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
         .toArray(SortOrder[]::new);
   }
 
-  static List<DataFile> collectFiles(WriterCommitMessage[] messages) {
+  static List<DataFile> collectFiles(TableFiles table, WriterCommitMessage[] messages) {
+    CommitMessages.checkUploads(table, messages);
     return Arrays.stream(messages)
         .flatMap(message -> CommitMessages.decodeFiles(message).stream())
         .toList();
@@ -81,7 +83,7 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
 
     @Override
     public void commit(WriterCommitMessage[] messages) {
-      committer.accept(collectFiles(messages));
+      committer.accept(collectFiles(writers.table(), messages));
     }
 
     @Override

@@ -94,6 +94,7 @@ public final class SinkRun {
     if (!stored.equals(Optional.of(writer.start()))) {
       SinkCheckpoint.FILE.writeContent(query, writer.start(), /* overwrites= */ stored.isPresent());
     }
+    DefaultWriterIds.registerWriter(query, table, batch, writer.getId());
     writerId = writer.getId();
     return duplicate;
   }

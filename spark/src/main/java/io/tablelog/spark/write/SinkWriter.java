@@ -46,9 +46,20 @@ record SinkWriter(Table table, SinkCheckpoint start, Optional<CommittedBatch> la
     }
   }
 
+  /** Returns the successor of the last micro-batch that this writer has committed. */
+  private long getEndEpoch() {
+    return getNextEpoch() - (findFence().isPresent() ? 1 : 0);
+  }
+
+  Optional<CommittedBatch> findLastMicroBatch() {
+    return getEndEpoch() == 0
+        ? Optional.empty()
+        : table.findBatch(BatchId.of(getId(), getEndEpoch() - 1));
+  }
+
   /** Returns whether restores have undone all micro-batches of this writer. */
   boolean isUndone() {
-    long endEpoch = getNextEpoch() - (findFence().isPresent() ? 1 : 0);
+    long endEpoch = getEndEpoch();
     while (endEpoch > start.firstEpoch()) {
       OptionalLong restore = findUndoingRestore(endEpoch - 1);
       if (restore.isEmpty()) {

@@ -6,10 +6,16 @@ import com.google.common.hash.Hashing;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.read.AppendStream;
 import io.tablelog.spark.session.StreamingQueries;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.spark.rdd.HadoopRDD;
+import org.apache.spark.rdd.NewHadoopRDD;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -39,6 +45,10 @@ final class SourceDescriptions {
   private static final String GENERATOR_PACKAGE = "org.apache.spark.sql.execution.streaming.";
 
   private static final String KAFKA_PACKAGE = "org.apache.spark.sql.kafka010.";
+
+  private static final Pattern DATABASE_PARAMETER =
+      Pattern.compile(
+          "(?i)[;?&(](?:databaseName|database|db|currentSchema|schema|service_name|sid)\\s*=([^;&)]*)");
 
   private SourceDescriptions() {}
 
@@ -95,8 +105,8 @@ final class SourceDescriptions {
       return files.location().rootPaths().mkString(",");
     } else if (leaf instanceof LogicalRelation relation
         && relation.relation() instanceof JDBCRelation database) {
-      // The URL is omitted, because its host or credentials can change between two runs.
       return "jdbc:"
+          + describeDatabase(database.jdbcOptions().url())
           + database
               .jdbcOptions()
               .parameters()
@@ -113,8 +123,44 @@ final class SourceDescriptions {
           .collect(joining(";"));
     } else if (leaf instanceof LogicalRDD rows && readsOnlyCollections(rows.rdd())) {
       return "collection" + hashRows(rows.rdd(), rows.schema());
+    } else if (leaf instanceof LogicalRDD rows) {
+      return leaf.nodeName() + listInputPaths(rows.rdd()).distinct().collect(joining(","));
+    } else if (leaf instanceof LogicalRelation relation && relation.catalogTable().isDefined()) {
+      return relation.catalogTable().get().qualifiedName();
     }
     return leaf.nodeName();
+  }
+
+  /** Omits the hosts and credentials of {@code url}, which can change between two runs. */
+  private static String describeDatabase(String url) {
+    String address =
+        url.replaceFirst("(?s)[;?(].*", "")
+            .replaceFirst("//[^/]*", "")
+            .replaceFirst(".*@[^:/]*", "");
+    return Stream.concat(
+            Stream.of(address.replaceFirst(".*:\\d*", "")),
+            DATABASE_PARAMETER.matcher(url).results().map(parameter -> parameter.group(1)).sorted())
+        .collect(joining(",", "", ":"));
+  }
+
+  /** Returns the paths and patterns that the program gave, as to {@code textFile}. */
+  private static Stream<String> listInputPaths(RDD<?> rows) {
+    if (rows instanceof NewHadoopRDD<?, ?> files) {
+      return Stream.ofNullable(files.getConf().get(FileInputFormat.INPUT_DIR));
+    } else if (rows instanceof HadoopRDD<?, ?> files) {
+      return Stream.ofNullable(files.getJobConf().get(FileInputFormat.INPUT_DIR));
+    }
+    return Seqs.stream(rows.dependencies()).flatMap(parent -> listInputPaths(parent.rdd()));
+  }
+
+  /** Returns a hash of the rows of {@code node}, if it is a collection of the driver. */
+  static Optional<Long> hashCollection(LogicalPlan node) {
+    if (node instanceof LocalRelation values) {
+      return Optional.of(hashRows(Seqs.stream(values.data()).iterator(), values.schema()));
+    }
+    return node instanceof LogicalRDD rows && readsOnlyCollections(rows.rdd())
+        ? Optional.of(hashRows(rows.rdd(), rows.schema()))
+        : Optional.empty();
   }
 
   /** The rows of any other RDD do not identify it, because they change with its stored input. */
@@ -127,16 +173,16 @@ final class SourceDescriptions {
   /** Runs a job. The hash is independent of the order and partitioning of {@code rows}. */
   private static long hashRows(RDD<InternalRow> rows, StructType schema) {
     return rows.toJavaRDD()
-        .mapPartitions(
-            partition -> {
-              UnsafeProjection projection = UnsafeProjection.create(schema);
-              long hashSum = 0;
-              while (partition.hasNext()) {
-                byte[] row = projection.apply(partition.next()).getBytes();
-                hashSum += Hashing.murmur3_128().hashBytes(row).asLong();
-              }
-              return List.of(hashSum).iterator();
-            })
+        .mapPartitions(partition -> List.of(hashRows(partition, schema)).iterator())
         .fold(0L, Long::sum);
+  }
+
+  private static long hashRows(Iterator<InternalRow> rows, StructType schema) {
+    UnsafeProjection projection = UnsafeProjection.create(schema);
+    long hashSum = 0;
+    while (rows.hasNext()) {
+      hashSum += Hashing.murmur3_128().hashBytes(projection.apply(rows.next()).getBytes()).asLong();
+    }
+    return hashSum;
   }
 }

@@ -55,7 +55,9 @@ public final class Transfers {
       throw new TablelogException("A storage request failed: " + e.getCause(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new CancellationException("Interrupted while waiting for storage");
+      var cancellation = new CancellationException("Interrupted while waiting for storage");
+      cancellation.initCause(e);
+      throw cancellation;
     }
   }
 }

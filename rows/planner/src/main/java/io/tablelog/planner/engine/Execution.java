@@ -22,6 +22,11 @@ public interface Execution {
     return 16 << 20;
   }
 
+  /** Returns whether tasks can run outside the driver, and so with other storage settings. */
+  default boolean usesOtherProcesses() {
+    return false;
+  }
+
   /** Makes {@code value} available to tasks and to the driver, until the statement is closed. */
   <T extends Serializable> SerializableSupplier<T> broadcastValue(T value);
 

@@ -1,0 +1,78 @@
+package io.tablelog.spark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.Table;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.streaming.OutputMode;
+
+/**
+ * Tracks the writers that are named by {@link MicroBatch#getDefaultWriterId}, which does not show
+ * their query. Such a writer is registered once the table has the fingerprint of its query, or the
+ * query is known to have none. Earlier releases registered no writer.
+ */
+final class DefaultWriterIds {
+  private static final Pattern DEFAULT_ID =
+      Pattern.compile("spark-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final String REGISTRATION_SUFFIX = "-registered";
+
+  private DefaultWriterIds() {}
+
+  /**
+   * Registers the default writer of {@code query} if it has appended, or is {@code
+   * currentWriterId}.
+   */
+  static void registerWriter(
+      StreamExecution query, Table table, MicroBatch batch, String currentWriterId) {
+    String writerId = batch.getDefaultWriterId();
+    BatchId registration = BatchId.of(writerId + REGISTRATION_SUFFIX, 0);
+    if (!query.outputMode().equals(OutputMode.Append())
+        || !(writerId.equals(currentWriterId) || hasAppended(table, writerId))
+        || table.findBatch(registration).isPresent()) {
+      return;
+    }
+    GeneratedWriterIds.storeFingerprint(query, table, batch);
+    try (Append append = table.beginAppend()) {
+      append.setOperation(WriterFence.OPERATION);
+      append.commitBatch(registration);
+    }
+  }
+
+  /**
+   * Refuses a new checkpoint if the table may have rows of an unregistered writer, whose query may
+   * be the same.
+   */
+  static void checkAllRegistered(Table table, MicroBatch batch) {
+    if (table.getSnapshot().getRowCount() == 0) {
+      return;
+    }
+    Set<String> writerIds = new LinkedHashSet<>(table.listWriterIds("spark-"));
+    writerIds.remove(batch.getDefaultWriterId());
+    for (String writerId : writerIds) {
+      checkState(
+          !DEFAULT_ID.matcher(writerId).matches()
+              || writerIds.contains(writerId + REGISTRATION_SUFFIX)
+              || !hasAppended(table, writerId)
+              || SinkWriter.loadChain(table, new SinkCheckpoint(writerId, 0)).stream()
+                  .allMatch(SinkWriter::isUndone),
+          "A query has written to table %s from another checkpoint as writerId=%s, with a release that stored no fingerprint of it, so this query may write the same input again. If it is the same query, use that checkpoint or empty the table. Otherwise set a writer-id for this query",
+          table.getName(),
+          writerId);
+    }
+  }
+
+  private static boolean hasAppended(Table table, String writerId) {
+    return table
+        .findBatch(BatchId.of(writerId, 0))
+        .map(CommittedBatch::version)
+        .map(version -> table.readHistory(version - 1, version).iterator().next().operation())
+        .filter("streaming append"::equals)
+        .isPresent();
+  }
+}

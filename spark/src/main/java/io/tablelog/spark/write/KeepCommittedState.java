@@ -1,0 +1,102 @@
+package io.tablelog.spark.write;
+
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.spark.convert.Seqs;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.catalyst.plans.physical.AllTuples$;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.v2.WriteToDataSourceV2Exec;
+import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager;
+import org.apache.spark.sql.execution.streaming.operators.stateful.EventTimeWatermarkExec;
+import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
+import org.apache.spark.sql.execution.streaming.operators.stateful.StatefulOperatorStateInfo;
+import org.apache.spark.sql.execution.streaming.state.StateStoreId;
+
+/**
+ * Keeps the state files of the attempt that committed a micro-batch. Spark would compute them again
+ * in a replay, where they can differ from the committed output, for example if a joined table has
+ * changed.
+ */
+public final class KeepCommittedState extends ColumnarRule {
+  @Override
+  public Rule<SparkPlan> postColumnarTransitions() {
+    return new WrapSinkInput();
+  }
+
+  private static final class WrapSinkInput extends Rule<SparkPlan> {
+    @Override
+    public SparkPlan apply(SparkPlan plan) {
+      if (!(plan instanceof WriteToDataSourceV2Exec sink
+          && sink.batchWrite()
+              instanceof org.apache.spark.sql.execution.streaming.sources.MicroBatchWrite batch
+          && batch.writeSupport() instanceof MicroBatchWrite write
+          && write.mayBeReplay()
+          && canSkipOperators(sink.query()))) {
+        return plan;
+      }
+      return plan.withNewChildren(
+          Seqs.collect(
+              Stream.of(
+                  new ReplayInputExec(
+                      sink.query(), () -> write.isDuplicate() && hasStateFiles(sink.query())))));
+    }
+  }
+
+  /**
+   * Only running the operators yields the ids of their state files, and a watermark of their
+   * output.
+   */
+  private static boolean canSkipOperators(SparkPlan input) {
+    return isStateful(input)
+        && !StatefulOperatorStateInfo.enableStateStoreCheckpointIds(input.conf())
+        && !input.exists(node -> node instanceof EventTimeWatermarkExec && isStateful(node));
+  }
+
+  private static boolean isStateful(SparkPlan plan) {
+    return plan.exists(StateStoreWriter.class::isInstance);
+  }
+
+  /** Tasks store their state before the sink commits, but a copy of a checkpoint can lack it. */
+  private static boolean hasStateFiles(SparkPlan input) {
+    return !input.exists(node -> node instanceof StateStoreWriter && !hasOperatorFiles(node));
+  }
+
+  private static boolean hasOperatorFiles(SparkPlan node) {
+    var operator = (StateStoreWriter) node;
+    StatefulOperatorStateInfo state = operator.getStateInfo();
+    int partitionCount =
+        node.requiredChildDistribution().contains(AllTuples$.MODULE$) ? 1 : state.numPartitions();
+    List<Path> directories =
+        IntStream.range(0, partitionCount)
+            .boxed()
+            .flatMap(
+                partition ->
+                    Seqs.stream(operator.stateStoreNames())
+                        .map(
+                            name ->
+                                new StateStoreId(
+                                    state.checkpointLocation(),
+                                    state.operatorId(),
+                                    partition,
+                                    name)))
+            .map(StateStoreId::storeCheckpointLocation)
+            .toList();
+    CheckpointFileManager files =
+        CheckpointFileManager.create(
+            new Path(state.checkpointLocation()), node.session().sessionState().newHadoopConf());
+    List<String> names =
+        Stream.of(".delta", ".changelog", ".zip")
+            .map(suffix -> (state.storeVersion() + 1) + suffix)
+            .toList();
+    return !Transfers.runOnThreads(
+            directories,
+            /* threadCount= */ 16,
+            directory -> names.stream().anyMatch(name -> files.exists(new Path(directory, name))))
+        .contains(false);
+  }
+}
