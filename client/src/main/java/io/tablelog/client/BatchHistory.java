@@ -3,7 +3,6 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
@@ -70,7 +69,9 @@ final class BatchHistory {
   private CompletableFuture<List<String>> collectWriterIds(
       ReadRequest.Builder selection, String prefix, List<String> writerIds) {
     String upperBound =
-        Iterables.getLast(writerIds, prefix + Character.toString(Character.MAX_CODE_POINT));
+        writerIds.isEmpty()
+            ? prefix + Character.toString(Character.MAX_CODE_POINT)
+            : writerIds.get(writerIds.size() - 1);
     return lookUpBatch(selection.setIncludesPrecedingWriters(true), BatchId.of(upperBound, 0))
         .thenCompose(
             response -> {

@@ -2,7 +2,6 @@ package io.tablelog.parquet.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.storage.ObjectStore;
 import java.util.Collection;
@@ -23,7 +22,11 @@ public final class TaskUploads {
     List<String> paths =
         filesByTask.stream()
             .flatMap(files -> files.stream().limit(1))
-            .map(file -> Iterables.getLast(file.listObjectPaths()))
+            .map(
+                file ->
+                    file.findDeletionVector()
+                        .map(vector -> vector.path())
+                        .orElseGet(file::getPhysicalPath))
             .toList();
     var objects = Transfers.runConcurrently(paths, REQUEST_CONCURRENCY, store::headObject);
     for (int index = 0; index < paths.size(); index++) {
