@@ -45,7 +45,9 @@ import java.io.FileOutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +163,7 @@ public final class Main implements Invocation {
                     Main.class.getPackage().getImplementationVersion(), "(development build)"));
     commandLine
         .registerConverter(Duration.class, Main::convertDuration)
+        .registerConverter(ZoneId.class, Main::convertTimeZone)
         .setExecutionStrategy(
             parsed -> {
               ArgumentRules.checkArguments(parsed, root.console);
@@ -221,6 +224,15 @@ public final class Main implements Invocation {
       return arguments;
     }
     return Stream.concat(arguments.stream().skip(1), Stream.of("--help")).toList();
+  }
+
+  private static ZoneId convertTimeZone(String text) {
+    try {
+      return ZoneId.of(text);
+    } catch (DateTimeException e) {
+      throw new TypeConversionException(
+          "'%s' is not a time zone such as UTC, +05:30 or America/New_York".formatted(text));
+    }
   }
 
   private static Duration convertDuration(String text) {

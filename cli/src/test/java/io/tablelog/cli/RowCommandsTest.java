@@ -3,7 +3,6 @@ package io.tablelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,11 +151,14 @@ class RowCommandsTest {
         partition.resolve("0.parquet"));
     runner.runText(
         "create", "u", "--schema", "v timestamp, start timestamp", "--partition-by", "start");
-    runner.runText("import", "u", directory.resolve("lake").toString());
-    String timestamp = runner.runJson("query", "FROM u").get(0).get("start").asText();
-    assertThat(timestamp).startsWith("2026-05-05");
-    KnownBugs.expectFailure(
-        "spark-import-shifts-timestamp-partition", () -> assertThat(timestamp).contains("14:00"));
+    String lake = directory.resolve("lake").toString();
+    assertThat(runner.runFailure(2, "import", "u", lake))
+        .contains("2026-05-05 10:00:00", "--time-zone");
+    runner.runFailure(2, "import", "u", lake, "--time-zone=Nowhere");
+    runner.runText("import", "u", lake, "--time-zone=America/New_York");
+    assertThat(runner.runJson("query", "FROM u").get(0).get("start").asText())
+        .startsWith("2026-05-05")
+        .contains("14:00");
   }
 
   @Test

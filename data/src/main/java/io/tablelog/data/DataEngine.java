@@ -29,10 +29,12 @@ import io.tablelog.jobs.importing.SourceInspector;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.parquet.store.FileStores;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and changes the rows of tables, with an embedded DuckDB that uses all cores and spills to
@@ -53,13 +55,11 @@ import java.util.function.Function;
  */
 public final class DataEngine implements AutoCloseable {
   private final Database database;
-  private final SourceInspector importInspector;
+  private final Path importJournalDirectory;
 
   private DataEngine(Database database, Path importJournalDirectory) {
     this.database = database;
-    this.importInspector =
-        new ResumingInspector(
-            database.getFileStores(), importJournalDirectory, database.getProgress());
+    this.importJournalDirectory = importJournalDirectory;
   }
 
   /** Opens an engine with default settings. */
@@ -136,7 +136,18 @@ public final class DataEngine implements AutoCloseable {
 
   /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */
   public Job importFiles(Table table, String location) {
-    return ImportJob.createJob(table, database.getFileStores(), location, importInspector);
+    return importFiles(table, location, null);
+  }
+
+  /**
+   * Like {@link #importFiles(Table, String)}, for directories whose names have timestamps.
+   *
+   * @param timeZone the zone in which the writer formatted a {@code timestamp} without an offset;
+   *     if it is null, such a directory is refused
+   */
+  public Job importFiles(Table table, String location, @Nullable ZoneId timeZone) {
+    return ImportJob.createJob(
+        table, database.getFileStores(), location, createInspector(timeZone));
   }
 
   /**
@@ -146,8 +157,19 @@ public final class DataEngine implements AutoCloseable {
    * @throws IllegalArgumentException if a file is refused; no table is created
    */
   public Job createTableForImport(Catalog catalog, String tableName, String location) {
+    return createTableForImport(catalog, tableName, location, null);
+  }
+
+  /** Takes the {@code timeZone} of {@link #importFiles(Table, String, ZoneId)}. */
+  public Job createTableForImport(
+      Catalog catalog, String tableName, String location, @Nullable ZoneId timeZone) {
     return ImportJob.createTableAndJob(
-        catalog, tableName, database.getFileStores(), location, importInspector);
+        catalog, tableName, database.getFileStores(), location, createInspector(timeZone));
+  }
+
+  private SourceInspector createInspector(@Nullable ZoneId timeZone) {
+    return new ResumingInspector(
+        database.getFileStores(), importJournalDirectory, database.getProgress(), timeZone);
   }
 
   /** Derives the definition of a table into which {@code location} can be imported. */

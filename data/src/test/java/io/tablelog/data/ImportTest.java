@@ -14,13 +14,19 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.importing.ImportSource;
+import io.tablelog.jobs.importing.ResumingInspector;
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.testing.KnownBugs;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -355,9 +361,36 @@ class ImportTest extends WarehouseTest {
   void readsPartitionsOfExtremeYears(LocalDate date) throws Exception {
     writeParquet("lake/d=%1$s/z=%1$s/n=%1$s/0.parquet".formatted(date), "SELECT 1 AS id");
     Table table = createTable("id int, d date, z timestamp, n timestamp_ntz", "d", "z", "n");
-    engine.importFiles(table, getLocation()).commitWithoutBatchId();
+    engine.importFiles(table, getLocation(), ZoneOffset.UTC).commitWithoutBatchId();
     assertThat(queryRows("SELECT epoch_us(d), epoch_us(z), epoch_us(n) FROM t").get(0))
         .containsOnly(TimeUnit.DAYS.toMicros(date.toEpochDay()));
+  }
+
+  @Test
+  void requiresTimeZoneOnlyForDirectoryWithoutOffsetOrStoredColumn() throws Exception {
+    writeParquet("lake/z=1970-01-01 03%3A00%3A00+02/n=1970-01-01/0.parquet", "SELECT 1 AS id");
+    writeParquet(
+        "lake/z=1970-01-01 01%3A00%3A00/n=1970-01-01/0.parquet",
+        "SELECT 2 AS id, TIMESTAMPTZ '1970-01-01 01:00:00+00' AS z");
+    Table table = createTable("id int, z timestamp, n timestamp_ntz", "z", "n");
+    engine.importFiles(table, getLocation()).commitWithoutBatchId();
+    assertThat(queryRows("SELECT DISTINCT epoch_ms(z) FROM t"))
+        .containsExactly(List.of(3_600_000L));
+  }
+
+  @Test
+  void resumesNoProgressOfOtherTimeZone() throws Exception {
+    writeParquet("lake/z=1970-01-01 03%3A00%3A00/0.parquet", "SELECT 1 AS id");
+    Table table = createTable("id int, z timestamp", "z");
+    try (FileStores stores = new FileStores(Map.of())) {
+      new ResumingInspector(
+              stores, directory.resolve("journals"), ProgressListener.NONE, ZoneOffset.UTC)
+          .inspectFiles(ImportSource.listDirectory(stores, getLocation()), table.getDefinition());
+    }
+    assertThatThrownBy(engine.importFiles(table, getLocation())::commitWithoutBatchId)
+        .hasMessageContaining("timeZone");
+    engine.importFiles(table, getLocation(), ZoneOffset.ofHours(2)).commitWithoutBatchId();
+    assertThat(queryRows("SELECT epoch_ms(z) FROM t")).containsExactly(List.of(3_600_000L));
   }
 
   @Test

@@ -7,7 +7,9 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
+import java.time.ZoneId;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -33,6 +35,13 @@ public final class ImportCommand extends JobCommand {
           "If the table does not exist, create it with the files' columns and partitioning.")
   private boolean create;
 
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description =
+          "The writer's time zone, such as UTC or America/New_York. Required for a timestamp without an offset in a directory's name.")
+  private @Nullable ZoneId timeZone;
+
   @Override
   Job prepareJob(Catalog catalog, DataEngine engine, String name) {
     try {
@@ -41,7 +50,7 @@ public final class ImportCommand extends JobCommand {
       if (!create) {
         throw e;
       }
-      return engine.createTableForImport(catalog, name, location);
+      return engine.createTableForImport(catalog, name, location, timeZone);
     }
   }
 
@@ -52,7 +61,7 @@ public final class ImportCommand extends JobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.importFiles(table, location);
+    return engine.importFiles(table, location, timeZone);
   }
 
   @Override

@@ -58,9 +58,10 @@ public final class FileInspector {
   private final TableDefinition definition;
   private final ParquetFooter footer;
   private final boolean hasFieldIds;
-  private final ZoneId timeZone;
+  private final @Nullable ZoneId timeZone;
 
-  private FileInspector(TableDefinition definition, ParquetFooter footer, ZoneId timeZone) {
+  private FileInspector(
+      TableDefinition definition, ParquetFooter footer, @Nullable ZoneId timeZone) {
     this.timeZone = timeZone;
     this.definition = definition;
     this.footer = footer;
@@ -75,7 +76,7 @@ public final class FileInspector {
    *
    * @param directory the absolute location being imported, without a trailing slash
    * @param key the file's path below {@code directory}
-   * @param timeZone the zone of a timestamp in {@code key} that has no offset
+   * @param timeZone the zone of a timestamp in {@code key} that has no offset; null refuses one
    */
   public static CompletableFuture<DataFile> inspectFile(
       FileStores stores,
@@ -83,7 +84,7 @@ public final class FileInspector {
       String directory,
       String key,
       long byteCount,
-      ZoneId timeZone) {
+      @Nullable ZoneId timeZone) {
     String location = directory + "/" + key;
     FileStores.StoredFile stored = stores.resolveLocation(location);
     return ParquetFooter.readObject(stored.store(), stored.key(), byteCount)

@@ -72,19 +72,15 @@ final class HivePaths {
     return URLDecoder.decode(escaped, UTF_8);
   }
 
-  /** Reads a timestamp without an offset in {@code timeZone}. */
-  static @Nullable Value parseValue(Field field, String text, ZoneId timeZone) {
+  /** Reads a timestamp without an offset in {@code timeZone}, and refuses it if that is null. */
+  static @Nullable Value parseValue(Field field, String text, @Nullable ZoneId timeZone) {
     Type type = field.type();
     if (text.equals(NULL_TEXT) || (type != PrimitiveType.STRING && text.equals("NULL"))) {
       return null;
     }
+    Object timestamp = type == PrimitiveType.TIMESTAMP ? applyTimeZone(text, timeZone) : null;
     try {
-      Value value =
-          Value.of(
-              type,
-              type == PrimitiveType.TIMESTAMP
-                  ? applyTimeZone(text, timeZone)
-                  : parseObject(type, text));
+      Value value = Value.of(type, timestamp != null ? timestamp : parseObject(type, text));
       ValueRules.checkValue(type, value);
       return value;
     } catch (IllegalArgumentException e) {
@@ -93,14 +89,20 @@ final class HivePaths {
     }
   }
 
-  /** Returns {@code text} itself, unless it is a date and time without an offset. */
-  private static Object applyTimeZone(String text, ZoneId timeZone) {
+  /** Returns text, unless {@code text} is a date and time without an offset. */
+  private static Object applyTimeZone(String text, @Nullable ZoneId timeZone) {
     String isoText = text.replace(' ', 'T');
     try {
-      return LocalDateTime.parse(isoText.contains("T") ? isoText : isoText + "T00:00")
-          .atZone(timeZone);
+      LocalDateTime time =
+          LocalDateTime.parse(isoText.contains("T") ? isoText : isoText + "T00:00");
+      checkArgument(
+          timeZone != null,
+          "directory value '%s' is a timestamp without an offset, and Spark writes those in the time zone of its session; pass the writer's zone, such as UTC or America/New_York, as --time-zone (timeZone in Java)",
+          text);
+      return time.atZone(timeZone);
     } catch (DateTimeParseException e) {
-      return text;
+      // DuckDB writes an offset without its minutes.
+      return text.replaceFirst("(:[0-9.]+[+-][0-9]{2})$", "$1:00");
     }
   }
 

@@ -15,11 +15,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.ZoneId;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +37,15 @@ final class ImportJournal implements AutoCloseable {
   private final Map<String, String> encodingsByKey = new HashMap<>();
   private Writer writer = Writer.nullWriter();
 
-  ImportJournal(Path path, TableDefinition definition, String directory) {
+  ImportJournal(
+      Path path, TableDefinition definition, String directory, @Nullable ZoneId timeZone) {
     this.path = path;
     this.definitionHash =
         hashText(
             definition.toProto().toByteString().toString(StandardCharsets.ISO_8859_1)
                 + directory
-                + FileRules.REVISION);
+                + FileRules.REVISION
+                + timeZone);
     try {
       Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
       writer = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);

@@ -7,12 +7,13 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectInfo;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects files in this process, and reads only the footers that its local journal lacks. */
 public final class ResumingInspector implements SourceInspector {
@@ -21,17 +22,24 @@ public final class ResumingInspector implements SourceInspector {
   private final FileStores stores;
   private final Path journalDirectory;
   private final ProgressListener progress;
+  private final @Nullable ZoneId timeZone;
 
-  public ResumingInspector(FileStores stores, Path journalDirectory, ProgressListener progress) {
+  /** {@code timeZone} is that of {@link FileInspector#inspectFile}. */
+  public ResumingInspector(
+      FileStores stores,
+      Path journalDirectory,
+      ProgressListener progress,
+      @Nullable ZoneId timeZone) {
     this.stores = stores;
     this.journalDirectory = journalDirectory;
     this.progress = progress;
+    this.timeZone = timeZone;
   }
 
   @Override
   public List<DataFile> inspectFiles(ImportSource source, TableDefinition definition) {
     try (ImportJournal journal =
-        new ImportJournal(getJournalPath(source), definition, source.directory())) {
+        new ImportJournal(getJournalPath(source), definition, source.directory(), timeZone)) {
       List<DataFile> files = new ArrayList<>();
       List<ObjectInfo> remaining = new ArrayList<>();
       for (ObjectInfo object : source.files()) {
@@ -46,7 +54,7 @@ public final class ResumingInspector implements SourceInspector {
                       source.directory(),
                       object.key(),
                       object.byteCount(),
-                      ZoneOffset.UTC)
+                      timeZone)
                   .thenApply(
                       file -> {
                         journal.recordFile(object, file);
