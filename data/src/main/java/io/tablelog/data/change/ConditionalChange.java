@@ -157,7 +157,8 @@ final class ConditionalChange extends LocalStatement {
           fields.add(field);
           columns.add(sql + " AS " + quoteName(field.name()));
         });
-    try (LocalFiles local = new LocalFiles(session, table, scope, files)) {
+    try (LocalFiles local =
+        new LocalFiles(session, table, scope, files, /* isolatesDeletedRows= */ true)) {
       String rows =
           local.selectRowsWithPositions(
               files, Map.of(FILE_NUMBER, file -> requireNonNull(fileNumbers.get(file))));

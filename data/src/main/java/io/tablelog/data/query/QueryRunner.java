@@ -21,10 +21,30 @@ import java.util.function.Function;
 
 /** Runs a SELECT statement over views of the files that the log says may match. */
 public final class QueryRunner {
-  private QueryRunner() {}
+  private final boolean isolatesDeletedRows;
+  private boolean hasDeletedRows;
+
+  private QueryRunner(boolean isolatesDeletedRows) {
+    this.isolatesDeletedRows = isolatesDeletedRows;
+  }
 
   /** Reads each table of the statement at the one version that {@code snapshotSelector} returns. */
   public static QueryResult runQuery(
+      Database database, Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
+    QueryRunner runner = new QueryRunner(/* isolatesDeletedRows= */ false);
+    try {
+      return runner.runAttempt(database, catalog, sql, snapshotSelector);
+    } catch (RuntimeException e) {
+      if (!runner.hasDeletedRows || !Session.isEvaluationError(e)) {
+        throw e;
+      }
+      // A deleted value may have caused the error, and be in its message.
+      return new QueryRunner(/* isolatesDeletedRows= */ true)
+          .runAttempt(database, catalog, sql, snapshotSelector);
+    }
+  }
+
+  private QueryResult runAttempt(
       Database database, Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
     Session session = database.openSession();
     try {
@@ -63,17 +83,19 @@ public final class QueryRunner {
     }
   }
 
-  private static QueryResult.Scan createView(
+  private QueryResult.Scan createView(
       Session session, SelectStatement statement, Table table, Snapshot snapshot) {
     TableDefinition definition = snapshot.getDefinition();
     Schema schema = definition.getSchema();
     Predicate predicate = statement.derivePredicate(table.getName(), schema);
     List<DataFile> files = snapshot.scanFiles(predicate);
+    hasDeletedRows |= LocalFiles.hasDeletedRows(files);
     ScanScope scope =
         ScanScope.ofColumns(definition, statement.findUsedColumns(schema))
             .withPredicate(predicate.bindToSchema(schema));
     // The session deletes the downloads when the result is closed.
-    String rows = new LocalFiles(session, table, scope, files).selectRows(files);
+    String rows =
+        new LocalFiles(session, table, scope, files, isolatesDeletedRows).selectRows(files);
     LocalFiles.createView(session, table.getName(), rows, files);
     return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
   }
