@@ -1,8 +1,10 @@
-"""Wrong results that readers compute from a correct export. The README lists each by name."""
+"""Defects of readers. The README lists by name those that the export cannot avoid."""
 
+import polars
 import pyarrow
 import pytest
 
+from readers import open_catalog
 from tables import alter_table, create_table, import_files
 
 
@@ -42,15 +44,26 @@ def test_imported_partitions_of_zero_and_null(warehouse):
     assert rows["store"].to_pylist() == [0, 1, None]
 
 
-@mark_known_bug("iceberg-spark-misses-negative-zero")
 def test_negative_zero_equals_zero(warehouse, spark):
     create_table(warehouse, "zeros", "x double", None, {"x": [-0.0, -1.0] * 500})
     assert len(spark.run_sql("SELECT x FROM manifests.default.zeros WHERE x = 0")) == 500
 
 
-@mark_known_bug("iceberg-spark-counts-null-partition")
 def test_inequality_in_a_disjunction_matches_no_null_partition(warehouse, spark):
     rows = {"id": [1, 2, 3], "store": [1, 2, 3], "region": ["eu", "us", None]}
     create_table(warehouse, "sales", "id bigint, store bigint, region string", "store,region", rows)
     sql = "SELECT id FROM manifests.default.sales WHERE store = 1 OR region <> 'eu'"
     assert len(spark.run_sql(sql)) == 2
+
+
+@pytest.mark.xfail(
+    polars.__version__.startswith(("1.33.", "1.38.")),
+    reason="iceberg-old-polars-counts-no-rows",
+    raises=AssertionError,
+    strict=True,
+)
+def test_count_with_deletion_vectors(warehouse):
+    create_table(warehouse, "counted", "id bigint", None, {"id": list(range(100))})
+    warehouse.run_command("delete", "counted", "--where", "id = 2", "--no-batch-id")
+    table = open_catalog(f"{warehouse.uri}-v3").load_table("default.counted")
+    assert polars.scan_iceberg(table).select(polars.len()).collect().item() == 99

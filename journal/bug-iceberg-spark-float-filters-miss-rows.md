@@ -1,7 +1,6 @@
 # Floating-point filters missed files
 
-**One case is still open**, as `iceberg-spark-misses-negative-zero`: `x = 0` returned none of a file's 500 rows of -0.0, although its exported bounds include 0.0.
-Iceberg's reader skips the row group. No fix was built, and `interop/test_reader_defects.py` shows it.
+The case of -0.0 has [its own entry](bug-iceberg-spark-misses-negative-zero.md).
 
 Found by model-made directed tests of 9b1592aa.
 

@@ -13,4 +13,6 @@
   | Refuse loads by the `User-Agent` | Every case fails. So would every correct read of such a table, including those of Polars, which loads through pyiceberg. Not kept. |
   | `compact --all` | Every case is right, except a null list of structs. It rewrites the whole table, so it stays the operator's choice. |
 
+- **Without Tablelog.** [The comparison](../experiments/reader-defects/compare_plain_tables.py) widens a table that Iceberg 1.12 wrote. `visits < 5000000000` returns the ids 1 and 2 instead of 1, and `score > 0.1` only 2 instead of both.
+  That table has no bounds; with them, pyiceberg fails while planning. The literal is bound to the footer's type after all metadata has been used, so only other data files can avoid it.
 - **Test.** `interop/test_reader_defects.py`, expected to fail.

@@ -141,14 +141,18 @@ public final class TableDefinition implements Serializable {
    * upper case. Readers that compare names exactly find a field only under these spellings.
    */
   public List<String> getImportedSpellings(int fieldId) {
-    if (schema.getParentId(fieldId) != Schema.ROOT_ID) {
-      // Iceberg indexes every combination of spellings along a path.
-      return getImportedNames(fieldId);
-    }
     return getImportedNames(fieldId).stream()
-        .flatMap(name -> Stream.of(name, Ascii.toLowerCase(name), Ascii.toUpperCase(name)))
+        .flatMap(name -> listSpellings(schema.getParentId(fieldId), name).stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns the spellings of one name, as {@link #getImportedSpellings} describes them. */
+  public static List<String> listSpellings(int parentFieldId, String name) {
+    // Iceberg indexes every combination of spellings along a path.
+    return parentFieldId != Schema.ROOT_ID
+        ? List.of(name)
+        : Stream.of(name, Ascii.toLowerCase(name), Ascii.toUpperCase(name)).distinct().toList();
   }
 
   /**

@@ -42,8 +42,7 @@ record IcebergReader(RESTCatalog catalog) implements TableReader {
 
   List<List<Object>> readRows(Table table, Expression filter) {
     List<Field> columns = Engines.getColumns(table);
-    org.apache.iceberg.Table loaded =
-        catalog.loadTable(TableIdentifier.of("default", table.getName()));
+    org.apache.iceberg.Table loaded = loadTable(table);
     Evaluator evaluator = new Evaluator(loaded.schema().asStruct(), filter);
     InternalRecordWrapper wrapper = new InternalRecordWrapper(loaded.schema().asStruct());
     List<List<Object>> rows = new ArrayList<>();
@@ -61,9 +60,12 @@ record IcebergReader(RESTCatalog catalog) implements TableReader {
     return rows;
   }
 
+  org.apache.iceberg.Table loadTable(Table table) {
+    return catalog.loadTable(TableIdentifier.of("default", table.getName()));
+  }
+
   /** Reads as Iceberg's connectors do. IcebergGenerics ignores the table's name mapping. */
-  private static CloseableIterable<Record> openFile(
-      org.apache.iceberg.Table table, FileScanTask task) {
+  static CloseableIterable<Record> openFile(org.apache.iceberg.Table table, FileScanTask task) {
     Map<Integer, ?> constants =
         PartitionUtil.constantsMap(task, IdentityPartitionConverters::convertConstant);
     return Parquet.read(table.io().newInputFile(task.file()))

@@ -47,6 +47,7 @@ public final class PageChecksums {
     long uncompressedByteCount = 0;
     for (ColumnChunk chunk : group.getColumns()) {
       copyPages(file, chunk.getMeta_data(), output);
+      DictionaryPruning.disableFloatingPointPruning(chunk.getMeta_data());
       uncompressedByteCount += chunk.getMeta_data().getTotal_uncompressed_size();
     }
     return group

@@ -6,6 +6,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.parquet.batch.BinaryVector;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.ScalarVector;
+import io.tablelog.parquet.format.DictionaryPruning;
 import io.tablelog.parquet.format.HybridEncoding;
 import io.tablelog.parquet.format.ValueRules;
 import java.io.IOException;
@@ -127,6 +128,7 @@ final class ChunkEncoder {
         .setTotal_uncompressed_size(uncompressedByteCount)
         .setTotal_compressed_size(output.getByteCount() - offset)
         .setStatistics(statistics.toFooterStatistics(leaf));
+    DictionaryPruning.disableFloatingPointPruning(metadata);
     return new WrittenChunk(
         new ColumnChunk(0).setMeta_data(metadata),
         statistics,

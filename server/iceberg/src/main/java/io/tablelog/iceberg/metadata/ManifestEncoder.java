@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.TableProperties;
@@ -78,6 +79,8 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
     return totals
         .setKey(key)
         .setFileCount(files.size())
+        .setExcludesNullPartitions(
+            entry.partitions().stream().noneMatch(PartitionFieldSummary::containsNull))
         .setListEntry(ManifestLists.encodeEntry(entry));
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.schema.Field;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
     ObjectNode metadata = describeTable(layout.getLocation(keyPrefix), properties);
     addSnapshots(metadata);
     addSnapshotLog(metadata);
+    addUnpartitionedSpec(metadata);
     String key = output.startWrite(".metadata.json", metadata.toString().getBytes(UTF_8));
     if (header.getImportLocationsCount() > 0) {
       metadata.get("schemas").forEach(this::addZeroDefaults);
@@ -72,6 +74,20 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
                 .setProperties(properties)
                 .discardChanges()
                 .build()));
+  }
+
+  /**
+   * Spark does not evaluate a filter that selects whole partitions in every spec of a table, but
+   * Iceberg's "not equal" also selects a null partition. An unused spec makes Spark evaluate it.
+   */
+  private void addUnpartitionedSpec(ObjectNode metadata) {
+    if (layout.getDefinition().getPartitionFields().stream().anyMatch(Field::nullable)
+        && !history.snapshots().stream().allMatch(ExportSnapshot::getExcludesNullPartitions)) {
+      ((ArrayNode) metadata.get("partition-specs"))
+          .addObject()
+          .put("spec-id", layout.getSpec().specId() + 1)
+          .putArray("fields");
+    }
   }
 
   private void addSnapshots(ObjectNode metadata) {

@@ -60,21 +60,53 @@ record NameMapper(TableDefinition definition, Schema schema) {
               ? MappedField.of(field.id(), names)
               : MappedField.of(field.id(), names, mapFields(field.id(), children, usedPaths)));
     }
-    // pyiceberg refuses a file with a column that the mapping lacks, so dropped ones stay in it.
+    mapped.addAll(
+        mapDroppedFields(
+            parentId,
+            listPaths(parentId, ""),
+            definition.toProto().getRetiredNamesList(),
+            usedPaths));
+    return MappedFields.of(mapped);
+  }
+
+  /**
+   * pyiceberg refuses a file with a field that the mapping lacks, so dropped ones stay in it.
+   *
+   * @param pathPrefixes each path of the parent with a trailing dot, or "" for the root
+   */
+  private List<MappedField> mapDroppedFields(
+      int parentId,
+      List<String> pathPrefixes,
+      List<RetiredNameProto> retiredNames,
+      Set<String> usedPaths) {
     Map<Integer, List<String>> droppedNames = new TreeMap<>();
-    for (RetiredNameProto retired : definition.toProto().getRetiredNamesList()) {
-      if (retired.getParentFieldId() == parentId
-          && schema.findField(retired.getFieldId()) == null) {
-        List<String> paths = listPaths(parentId, retired.getName());
+    for (RetiredNameProto retired : retiredNames) {
+      if (retired.getParentFieldId() != parentId
+          || schema.findField(retired.getFieldId()) != null) {
+        continue;
+      }
+      for (String name : TableDefinition.listSpellings(parentId, retired.getName())) {
+        List<String> paths = pathPrefixes.stream().map(prefix -> prefix + name).toList();
         if (paths.stream().noneMatch(usedPaths::contains)) {
           usedPaths.addAll(paths);
-          droppedNames
-              .computeIfAbsent(retired.getFieldId(), id -> new ArrayList<>())
-              .add(retired.getName());
+          droppedNames.computeIfAbsent(retired.getFieldId(), id -> new ArrayList<>()).add(name);
         }
       }
     }
-    droppedNames.forEach((fieldId, names) -> mapped.add(MappedField.of(fieldId, names)));
-    return MappedFields.of(mapped);
+    List<MappedField> mapped = new ArrayList<>();
+    droppedNames.forEach(
+        (fieldId, names) -> {
+          List<String> childPrefixes =
+              pathPrefixes.stream()
+                  .flatMap(prefix -> names.stream().map(name -> prefix + name + "."))
+                  .toList();
+          List<MappedField> children =
+              mapDroppedFields(fieldId, childPrefixes, retiredNames, usedPaths);
+          mapped.add(
+              children.isEmpty()
+                  ? MappedField.of(fieldId, names)
+                  : MappedField.of(fieldId, names, MappedFields.of(children)));
+        });
+    return mapped;
   }
 }

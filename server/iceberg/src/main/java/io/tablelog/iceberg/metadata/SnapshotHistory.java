@@ -73,6 +73,7 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
         .putTotals(TOTAL_POS_DELETES_PROP, sumValues(deletes, ExportManifest::getRowCount))
         .putTotals(TOTAL_EQ_DELETES_PROP, 0)
         .putTotals(TOTAL_FILE_SIZE_PROP, sumValues(all, ExportManifest::getByteCount))
+        .setExcludesNullPartitions(all.stream().allMatch(ExportManifest::getExcludesNullPartitions))
         .addAllImportedNullFieldIds(
             all.stream()
                 .flatMap(manifest -> manifest.getImportedNullFieldIdsList().stream())

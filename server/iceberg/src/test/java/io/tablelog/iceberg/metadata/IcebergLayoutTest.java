@@ -50,20 +50,21 @@ final class IcebergLayoutTest {
 
   /** pyiceberg refuses an imported file with a member that the mapping lacks. */
   @Test
-  void mapsTheMembersOfADroppedStruct() throws Exception {
+  void mapsTheMembersOfADroppedStruct() {
     IcebergLayout altered =
         createLayout(
-            TableDefinition.parseText("x int, s struct<b int>")
-                .applyChanges(SchemaChange.dropColumn("s")));
+            TableDefinition.parseText("x int, s struct<b int, l list<map<int, struct<c int>>>>")
+                .applyChanges(SchemaChange.renameColumn("s", "t"), SchemaChange.dropColumn("t")));
 
     NameMapping mapping =
         NameMappingParser.fromJson(
             altered.createProperties(true).get(TableProperties.DEFAULT_NAME_MAPPING));
 
-    assertThat(mapping.find("s")).isNotNull();
-    KnownBugs.expectFailure(
-        "iceberg-pyiceberg-dropped-imported-struct",
-        () -> assertThat(mapping.find("s", "b")).isNotNull());
+    for (String name : List.of("s", "S", "t")) {
+      assertThat(mapping.find(name, "b")).isNotNull();
+      assertThat(mapping.find(name, "l", "element", "key")).isNotNull();
+      assertThat(mapping.find(name, "l", "element", "value", "c")).isNotNull();
+    }
   }
 
   @Test

@@ -1,0 +1,114 @@
+package io.tablelog.conformance;
+
+import static io.tablelog.conformance.Rows.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.tablelog.client.Table;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.testing.KnownBugs;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionUtil;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The cases in which the rules of Iceberg's Java readers differ from those of SQL. */
+@ExtendWith(Engines.Resolver.class)
+class IcebergReaderTest {
+  private static final String ZERO_COLUMNS = "x double, y float, z double";
+  private static final List<List<Object>> ZEROS =
+      Collections.nCopies(500, createRow(-0.0, -0.0f, 0.0));
+
+  private final Engines engines;
+
+  IcebergReaderTest(Engines engines) {
+    this.engines = engines;
+  }
+
+  /** Spark omits a filter that selects whole partitions, and Iceberg's negation holds for null. */
+  @Test
+  void makesSparkEvaluatePartitionFilterOnlyWithNullPartition() {
+    Table table = engines.createTable("id int, store int, region string", "store", "region");
+    Expression filter =
+        Expressions.or(Expressions.equal("store", 1), Expressions.notEqual("region", "eu"));
+    engines.javaApi.appendRows(table, List.of(createRow(1, 1, "eu")));
+    assertThat(ExpressionUtil.selectsPartitions(filter, engines.iceberg.loadTable(table), true))
+        .isTrue();
+
+    engines.javaApi.appendRows(table, List.of(createRow(2, 2, null)));
+    assertThat(ExpressionUtil.selectsPartitions(filter, engines.iceberg.loadTable(table), true))
+        .isFalse();
+
+    // Time travel still reaches the null partition.
+    engines.dataEngine.deleteRows(table, "region IS NULL").commitWithoutBatchId();
+    assertThat(ExpressionUtil.selectsPartitions(filter, engines.iceberg.loadTable(table), true))
+        .isFalse();
+    assertThat(engines.iceberg.readRows(table, filter)).containsExactly(createRow(1, 1, "eu"));
+  }
+
+  @Test
+  void skipsNoRowGroupWithZeroOfOtherSign() throws Exception {
+    Table table = engines.createTable(ZERO_COLUMNS);
+    engines.dataEngine.overwriteRows(table, RowSource.ofRows(ZEROS), "true").commitWithoutBatchId();
+    engines.javaApi.appendRows(table, ZEROS);
+    engines.spark.appendRows(table, ZEROS);
+
+    for (Expression filter :
+        List.of(
+            Expressions.equal("x", 0.0),
+            Expressions.in("x", 0.0, 1.0),
+            Expressions.greaterThanOrEqual("y", 0.0f),
+            Expressions.lessThanOrEqual("z", -0.0))) {
+      assertThat(readRowGroups(table, filter).size()).as("%s", filter).isEqualTo(3 * ZEROS.size());
+    }
+  }
+
+  @Test
+  void skipsNoImportedRowGroupWithNegativeZero() throws Exception {
+    Table table = engines.createTable(ZERO_COLUMNS);
+    engines.importRows(table, ZEROS);
+
+    List<Record> records = readRowGroups(table, Expressions.equal("x", 0.0));
+
+    KnownBugs.expectFailure(
+        "iceberg-spark-misses-negative-zero", () -> assertThat(records).hasSameSizeAs(ZEROS));
+  }
+
+  @Test
+  void matchesImportedColumnsByNameInIcebergGenerics() throws Exception {
+    Table table = engines.createTable("part int, a int, b int", "part");
+    engines.importRows(table, List.of(createRow(1, 2, 3)));
+
+    Record record =
+        readRecords(IcebergGenerics.read(engines.iceberg.loadTable(table)).build()).get(0);
+
+    KnownBugs.expectFailure(
+        "iceberg-generics-matches-imports-by-position",
+        () -> assertThat(record.getField("a")).isEqualTo(2));
+  }
+
+  /** Returns the rows on which an engine evaluates {@code filter}. */
+  private List<Record> readRowGroups(Table table, Expression filter) throws IOException {
+    org.apache.iceberg.Table loaded = engines.iceberg.loadTable(table);
+    List<Record> records = new ArrayList<>();
+    for (FileScanTask task : readRecords(loaded.newScan().filter(filter).planFiles())) {
+      records.addAll(readRecords(IcebergReader.openFile(loaded, task)));
+    }
+    return records;
+  }
+
+  private static <T> List<T> readRecords(CloseableIterable<T> records) throws IOException {
+    try (records) {
+      return Lists.newArrayList(records);
+    }
+  }
+}
