@@ -40,7 +40,10 @@ public final class HedgingObjectStore implements ObjectStore {
   private final int initialCopyCount;
   private final @Nullable PendingPuts pendingPuts;
 
-  /** Creates a store in which a put waits for the remaining copies of earlier puts of its key. */
+  /**
+   * Creates a store in which an overwrite or a deletion waits for the remaining copies of earlier
+   * puts and creates of its key.
+   */
   public HedgingObjectStore(ObjectStore store, Scheduler scheduler) {
     this(store, scheduler, new PendingPuts());
   }
@@ -97,8 +100,8 @@ public final class HedgingObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<CreateResult> createIfAbsent(String key, byte[] bytes) {
     byte[] content = bytes.clone();
-    return hedgeRequest(
-        writeDelay,
+    return hedgeWrite(
+        key,
         bytes.length,
         () -> store.createIfAbsent(key, content).thenApply(result -> requireKnown(key, result)));
   }
@@ -106,23 +109,21 @@ public final class HedgingObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<Boolean> replaceIfMatch(String key, byte[] bytes, String expectedEtag) {
     byte[] content = bytes.clone();
-    return hedgeRequest(
-        writeDelay, bytes.length, () -> store.replaceIfMatch(key, content, expectedEtag));
+    return runAfterCopies(
+        List.of(key),
+        () ->
+            hedgeRequest(
+                writeDelay,
+                content.length,
+                () -> store.replaceIfMatch(key, content, expectedEtag)));
   }
 
   @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
     // A copy may be sent after the call has completed, when the caller may reuse its array.
     byte[] content = bytes.clone();
-    Supplier<CompletableFuture<Void>> sendCopy = () -> store.putObject(key, content);
-    PendingPuts puts = pendingPuts;
-    return puts == null
-        ? hedgeRequest(writeDelay, content.length, sendCopy)
-        : puts.awaitCopies(key)
-            .thenCompose(
-                unused ->
-                    hedgeRequest(
-                        writeDelay, content.length, () -> puts.trackCopy(key, sendCopy.get())));
+    return runAfterCopies(
+        List.of(key), () -> hedgeWrite(key, content.length, () -> store.putObject(key, content)));
   }
 
   @Override
@@ -132,7 +133,8 @@ public final class HedgingObjectStore implements ObjectStore {
         () ->
             readSmallFile(source)
                 .map(bytes -> uploadBytes(key, bytes, source))
-                .orElseGet(() -> store.uploadFile(key, source)));
+                .orElseGet(
+                    () -> runAfterCopies(List.of(key), () -> store.uploadFile(key, source))));
   }
 
   @Override
@@ -142,7 +144,8 @@ public final class HedgingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> deleteObjects(List<String> keys) {
-    return store.deleteObjects(keys);
+    List<String> deletedKeys = List.copyOf(keys);
+    return runAfterCopies(deletedKeys, () -> store.deleteObjects(deletedKeys));
   }
 
   @Override
@@ -193,6 +196,21 @@ public final class HedgingObjectStore implements ObjectStore {
       throw new StorageException(
           "Cannot read the upload source " + source + ": " + failure, false, failure);
     }
+  }
+
+  private <T> CompletableFuture<T> runAfterCopies(
+      List<String> keys, Supplier<CompletableFuture<T>> operation) {
+    return pendingPuts == null
+        ? operation.get()
+        : pendingPuts.awaitCopies(keys).thenCompose(unused -> operation.get());
+  }
+
+  private <T> CompletableFuture<T> hedgeWrite(
+      String key, int byteCount, Supplier<CompletableFuture<T>> request) {
+    return pendingPuts == null
+        ? hedgeRequest(writeDelay, byteCount, request)
+        : pendingPuts.trackCall(
+            key, request, sendCopy -> hedgeRequest(writeDelay, byteCount, sendCopy));
   }
 
   private <T> CompletableFuture<T> hedgeRequest(

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -72,6 +73,53 @@ class HedgingObjectStoreTest {
     delivery.complete(null);
 
     assertThat(replacement).isCompleted();
+    assertThat(memory.getRange("key", 0, 1).join()).containsExactly(2);
+  }
+
+  @Test
+  void ordersADeletionAfterTheLateCopiesOfAnEarlierWrite() {
+    for (boolean isConditional : List.of(false, true)) {
+      CompletableFuture<Void> delivery = new CompletableFuture<>();
+      ObjectStore store = createStoreWithLateCopy(delivery);
+      CompletableFuture<?> write =
+          isConditional
+              ? store.createIfAbsent("key", new byte[1])
+              : store.putObject("key", new byte[1]);
+      assertThat(write).isCompleted();
+
+      CompletableFuture<Void> deletion = store.deleteObjects(List.of("other", "key"));
+      delivery.complete(null);
+
+      assertThat(deletion).isCompleted();
+      assertThat(memory.headObject("key").join()).isEmpty();
+    }
+  }
+
+  @Test
+  void ordersALargeUploadAfterTheLateCopiesOfAnEarlierPut() throws IOException {
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    ObjectStore store = createStoreWithLateCopy(delivery);
+    assertThat(store.putObject("key", new byte[] {1})).isCompleted();
+
+    CompletableFuture<Void> upload =
+        store.uploadFile("key", Files.write(directory.resolve("source"), new byte[5 << 20]));
+    delivery.complete(null);
+
+    assertThat(upload).isCompleted();
+    assertThat(memory.getRange("key", 0, 1).join()).containsExactly(0);
+  }
+
+  @Test
+  void ordersAReplacementAfterTheLateCopiesOfAnEarlierPut() {
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    ObjectStore store = createStoreWithLateCopy(delivery);
+    assertThat(store.putObject("key", new byte[] {1})).isCompleted();
+
+    String etag = memory.getObject("key").join().orElseThrow().etag();
+    CompletableFuture<Boolean> replacement = store.replaceIfMatch("key", new byte[] {2}, etag);
+    delivery.complete(null);
+
+    assertThat(replacement).isCompletedWithValue(true);
     assertThat(memory.getRange("key", 0, 1).join()).containsExactly(2);
   }
 
