@@ -1,8 +1,8 @@
-# After a token rotation, another writer could release a lease
+# After a token rotation, another writer could use a lease
 
-Found by model-made directed tests of 9b1592aa.
-
-- **Symptom.** Any writer released a durable lease of direct mode, once its token was replaced.
+- **Found by** model-made directed tests of 9b1592aa.
+- **Symptom.** Any writer released or renewed a durable lease of direct mode, or committed its files, once its token was replaced.
 - **Cause.** Such a lease names only its token's fingerprint, and an unknown fingerprint admitted every writer.
-- **Fix.** A server remembers the principals of removed tokens. After a restart it cannot, and then closing the lease needs `admin`, so the holder's own lease ends by expiry. Any writer may then still renew it or commit its files; refusing that would lose a restored job's pending files.
+- **Fix.** Servers merge the principals of their tokens into `token.principals` in the warehouse. A request about an unknown fingerprint is retried until the server has read that object. A fingerprint that no server of this release has seen has no principal: only `admin` releases its lease, and any writer may commit its files, which would otherwise be lost. An earlier fix kept the principals only in memory.
+- **Cost.** One object of about 30 bytes for each token ever configured; a read at each start and a write at each change.
 - **Test.** `SecurityTest.keepsADirectLeaseFromAnotherWriterAfterItsTokenIsReplaced`

@@ -11,6 +11,7 @@ import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
+import io.tablelog.server.access.StoredPrincipals;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.iceberg.IcebergEndpoint;
@@ -67,7 +68,7 @@ public final class TableServer implements AutoCloseable {
   private TableServer(ServerSettings settings, Deque<Runnable> closeSteps) throws IOException {
     this.settings = settings;
     this.closeSteps = closeSteps;
-    Supplier<AccessPolicy> policy = watchTokens(settings, scheduler, closeSteps);
+    Optional<TokenFile> tokenFile = settings.tokenFile().map(TokenFile::new);
     ObjectStore store =
         settings
             .objectStore()
@@ -78,6 +79,11 @@ public final class TableServer implements AutoCloseable {
     if (settings.warmsUp()) {
       WarmUp.runWarmUp(store, scheduler);
     }
+
+    Supplier<AccessPolicy> policy =
+        tokenFile
+            .map(tokens -> watchTokens(tokens, store, scheduler, closeSteps))
+            .orElse(() -> AccessPolicy.OPEN);
 
     RpcListener rpc =
         new RpcListener(
@@ -176,16 +182,22 @@ public final class TableServer implements AutoCloseable {
   }
 
   private static Supplier<AccessPolicy> watchTokens(
-      ServerSettings settings, Scheduler scheduler, Deque<Runnable> closeSteps) {
-    if (settings.tokenFile().isEmpty()) {
-      return () -> AccessPolicy.OPEN;
-    }
-    TokenFile tokens = new TokenFile(settings.tokenFile().get());
+      TokenFile tokens, ObjectStore store, Scheduler scheduler, Deque<Runnable> closeSteps) {
+    StoredPrincipals principals = new StoredPrincipals(store, tokens);
+    principals
+        .mergePrincipals()
+        .completeOnTimeout(null, READINESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    Runnable reloadTokens =
+        () -> {
+          tokens.reloadPolicy();
+          var unused = principals.mergePrincipals();
+        };
     closeSteps.push(
         PeriodicTask.startTask(
                 scheduler,
                 TOKEN_RELOAD_INTERVAL,
-                () -> scheduler.getBackgroundExecutor().execute(tokens::reloadPolicy))
+                () -> scheduler.getBackgroundExecutor().execute(reloadTokens))
             ::close);
     return tokens::getPolicy;
   }

@@ -115,15 +115,8 @@ class SecurityTest extends ServerFixture {
 
     assertThatThrownBy(() -> other.releaseLease(leaseId))
         .isInstanceOf(PermissionDeniedException.class);
-    KnownBugs.Check denial =
-        () ->
-            assertThatThrownBy(() -> other.renewLease(leaseId))
-                .isInstanceOf(PermissionDeniedException.class);
-    if (restartsServer) {
-      KnownBugs.expectFailure("known-k31-rotated-token-lease", denial);
-    } else {
-      denial.runCheck();
-    }
+    assertThatThrownBy(() -> other.renewLease(leaseId))
+        .isInstanceOf(PermissionDeniedException.class);
     openAs("new").loadTable("durable").renewLease(leaseId);
   }
 
@@ -260,6 +253,7 @@ class SecurityTest extends ServerFixture {
     table.releaseLease(lease.getId());
     // Only a server that never read the replaced token cannot attribute the transaction's lease.
     server.close();
+    store.deleteObjects(List.of("token.principals")).join();
     server =
         startServer(configureServer().setTls(tls).setTokenFile(directory.resolve("tokens.json")));
     Table afterRestart = openAs("new").loadTable("durable");

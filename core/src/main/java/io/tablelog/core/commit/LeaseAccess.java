@@ -64,9 +64,18 @@ final class LeaseAccess {
   /** A lease that was opened in direct mode names only a token, which may be unknown. */
   private static @Nullable String findPrincipal(Lease lease, LeaseRestriction restriction) {
     LeaseHolder holder = LeaseHolders.getHolder(lease);
-    return !holder.getPrincipal().isEmpty() || holder.getTokenFingerprint().isEmpty()
-        ? holder.getPrincipal()
-        : restriction.getTokens().getPrincipalsByFingerprintMap().get(holder.getTokenFingerprint());
+    if (!holder.getPrincipal().isEmpty() || holder.getTokenFingerprint().isEmpty()) {
+      return holder.getPrincipal();
+    }
+    String principal =
+        restriction.getTokens().getPrincipalsByFingerprintMap().get(holder.getTokenFingerprint());
+    if (principal == null && restriction.getTokens().getIsIncomplete()) {
+      throw new ServiceException(
+          ServiceException.Code.STORAGE_UNAVAILABLE,
+          "The principal of leaseId=%d has not been read from storage yet"
+              .formatted(lease.getId()));
+    }
+    return principal;
   }
 
   private static boolean mayBeDurable(Lease lease) {

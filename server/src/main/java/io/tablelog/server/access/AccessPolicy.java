@@ -1,6 +1,7 @@
 package io.tablelog.server.access;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.collect.Maps;
 import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
@@ -111,6 +113,27 @@ public final class AccessPolicy {
     } catch (IOException failure) {
       throw new IllegalArgumentException("Cannot read the token file " + file, failure);
     }
+  }
+
+  /** Returns the principals of the current and the removed tokens, by fingerprint. */
+  Map<String, String> getPrincipals() {
+    return tokens.getPrincipalsByFingerprintMap();
+  }
+
+  /** Returns this policy with those of {@code principals} whose fingerprints it lacks. */
+  AccessPolicy addPrincipals(Map<String, String> principals, boolean isComplete) {
+    TokenPrincipals merged =
+        TokenPrincipals.newBuilder()
+            .putAllPrincipalsByFingerprint(principals)
+            .putAllPrincipalsByFingerprint(getPrincipals())
+            .setIsIncomplete(!isComplete)
+            .build();
+    return new AccessPolicy(
+        Map.copyOf(
+            Maps.transformValues(
+                requireNonNull(callersByHash),
+                caller -> new Caller(caller.principal(), caller.rights(), merged))),
+        merged);
   }
 
   public boolean requiresTokens() {

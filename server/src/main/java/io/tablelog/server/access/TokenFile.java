@@ -1,6 +1,7 @@
 package io.tablelog.server.access;
 
 import java.nio.file.Path;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,10 @@ public final class TokenFile {
 
   public AccessPolicy getPolicy() {
     return policy;
+  }
+
+  synchronized void addPrincipals(Map<String, String> principals, boolean isComplete) {
+    policy = policy.addPrincipals(principals, isComplete);
   }
 
   /** Reads the file again. If it is not valid, the previous policy stays. */
