@@ -7,5 +7,5 @@
   objects that it has read. Its committer looks for the next one after reading the head, and again after each barrier. An `alter` as the barrier was
   rejected by design: it adds a version, and a dropped table accepts none.
 - **Cost.** One read for each `retain`, and a log object for each increase and for each pass with an explicit retention above 7 days.
-  Cleaners and committers of earlier releases ignore the barrier. A server that dies between the increase and its barrier does not repeat the barrier.
+  Cleaners and committers of earlier releases ignore the barrier. A crash before the barrier needed [a second fix](bug-cleanup-crashed-server-skips-barrier.md).
 - **Test.** `RetentionTest.keepsAVersionWhoseStoredRetentionIsRaisedDuringThePass`.

@@ -31,7 +31,8 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
 
   /** With the uploads, the other keys that an unfinished creation and its cleanup can leave. */
   private static final Pattern LOG_KEY =
-      Pattern.compile("log/(inbox/)?\\d+|cleanup_(clock|sweep|sweep_progress)|retention_\\d+");
+      Pattern.compile(
+          "log/(inbox/)?\\d+|cleanup_(clock|sweep|sweep_progress)|retention_(short_)?\\d+(_barrier)?");
 
   enum Mode {
     CREATE,

@@ -6,9 +6,12 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.server.maintenance.CleanupSchedule;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ServerRetentionTest extends ServerFixture {
   @Test
@@ -25,5 +28,25 @@ class ServerRetentionTest extends ServerFixture {
     waitUntil(() -> StoredRetention.readRetention(table.getObjectStore()).join().objectCount() > 0);
     assertThat(StoredRetention.readRetention(table.getObjectStore()).join().period())
         .isEqualTo(retention);
+  }
+
+  @Test
+  @Timeout(60)
+  void storesItsRetentionAfterAStorageFailureAtItsStart() throws Exception {
+    Table table = closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+
+    startServer(
+        configureServer()
+            .setObjectStore(
+                injectFailure(
+                    (method, key) -> key.endsWith("retention_1") && !hasFailed.getAndSet(true),
+                    new StorageException("injected", false)))
+            .setCleanup(
+                Optional.of(
+                    new CleanupSchedule(Duration.ofHours(1), Optional.of(Duration.ofDays(30))))));
+
+    waitUntil(() -> StoredRetention.readRetention(table.getObjectStore()).join().objectCount() > 0);
+    assertThat(hasFailed).isTrue();
   }
 }

@@ -179,6 +179,46 @@ class RetentionTest extends ScenarioTest {
     assertThat(hasObject(file)).isFalse();
   }
 
+  @Test
+  void repeatsTheBarrierOfAServerThatCrashedAfterRaisingTheRetention() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    runCleanup(CleanupOptions.DEFAULT);
+    loop.advanceTime(Duration.ofDays(8));
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = startPausedPass(cleaner, CleanupOptions.DEFAULT);
+    CleanupOptions options = CleanupOptions.DEFAULT.withDefaultRetention(MONTH);
+    Cluster.Client crashed = startClient();
+    var unused = startPausedPass(crashed, options);
+    crashed.node().crashNode();
+
+    runCleanup(options);
+    cleaner.node().resumeNode();
+    loop.awaitResult(pass);
+
+    assertThat(hasObject(file)).isTrue();
+  }
+
+  @Test
+  void keepsTheLongestOfServerRetentionsBelowTheDefault() {
+    DataFile file = appendAndClose("a");
+    deleteRows("a");
+    loop.advanceTime(Duration.ofDays(2));
+    CleanupOptions shorter = CleanupOptions.DEFAULT.withDefaultRetention(Duration.ofHours(1));
+    Cluster.Client cleaner = startClient();
+    CompletableFuture<CleanupResult> pass = startPausedPass(cleaner, shorter);
+
+    runCleanup(CleanupOptions.DEFAULT.withDefaultRetention(Duration.ofDays(3)));
+    cleaner.node().resumeNode();
+    loop.awaitResult(pass);
+    runCleanup(shorter);
+
+    assertThat(hasObject(file)).isTrue();
+    loop.advanceTime(Duration.ofDays(2));
+    runCleanup(shorter);
+    assertThat(hasObject(file)).isFalse();
+  }
+
   private CompletableFuture<CleanupResult> startPausedPass(
       Cluster.Client cleaner, CleanupOptions options) {
     CompletableFuture<CleanupResult> pass = cleaner.runCleanup(options);

@@ -1,7 +1,6 @@
 package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
@@ -39,14 +38,8 @@ record RetentionPolicy(
     CleanupOptions options = context.options();
     DroppedIncarnations dropped = new DroppedIncarnations(engine);
 
-    Duration chosenPeriod =
-        options
-            .retention()
-            .or(options::defaultRetention)
-            .filter(unused -> !options.dryRun())
-            .orElse(Duration.ZERO);
-    return StoredRetention.readRetention(engine.getStore())
-        .thenCompose(stored -> storePeriod(context, stored, chosenPeriod))
+    return StoredRetention.storeRetention(
+            engine.getStore(), context.committer(), context.tableName(), options)
         .thenCombine(
             dropped.findLastDefinition(state.getHeader()),
             (stored, definition) ->
@@ -59,30 +52,16 @@ record RetentionPolicy(
                     createConditions(options, state, stored)));
   }
 
-  /** An explicit retention repeats the barrier, because an earlier pass may have died before it. */
-  private static CompletableFuture<StoredRetention> storePeriod(
-      CleanupContext context, StoredRetention stored, Duration chosenPeriod) {
-    Duration effectivePeriod =
-        context.options().retention().isPresent()
-            ? CleanupOptions.DEFAULT_RETENTION
-            : stored.period();
-    if (MILLISECONDS.convert(chosenPeriod) <= effectivePeriod.toMillis()) {
-      return completedFuture(stored);
-    }
-    return stored
-        .raisePeriod(context.engine().getStore(), chosenPeriod)
-        .thenCompose(
-            raised ->
-                StoredRetention.commitBarrier(context.committer(), context.tableName())
-                    .thenApply(unused -> raised));
-  }
-
   private static CommitRequest createConditions(
       CleanupOptions options, TableState state, StoredRetention stored) {
     CommitRequest.Builder conditions =
         CommitRequest.newBuilder()
             .setRequiredDefinitionVersion(state.getHeader().getDefinitionVersion());
-    if (options.retention().isEmpty()) {
+    if (stored.isShort()) {
+      conditions
+          .setRequiredRetentionObjectCount(0)
+          .setRequiredShortRetentionObjectCount(stored.objectCount());
+    } else if (options.retention().isEmpty()) {
       conditions.setRequiredRetentionObjectCount(stored.objectCount());
     }
     return conditions.build();

@@ -22,25 +22,80 @@ import java.util.stream.Stream;
  * uses it, so a default never shortens a choice. Each increase is a new numbered object, created if
  * absent, so concurrent increases lose nothing, and tables of every format version can have them.
  *
+ * @param keyPrefix selects a series of {@link RetentionObjects}
  * @param objectCount how often the period has been increased
  */
-public record StoredRetention(int objectCount, Duration period) {
+public record StoredRetention(String keyPrefix, int objectCount, Duration period) {
   private static final StoredRetention INITIAL =
-      new StoredRetention(0, CleanupOptions.DEFAULT_RETENTION);
+      new StoredRetention(KEY_PREFIX, 0, CleanupOptions.DEFAULT_RETENTION);
+  private static final StoredRetention INITIAL_SHORT =
+      new StoredRetention(RetentionObjects.SHORT_KEY_PREFIX, 0, Duration.ZERO);
 
   /** Reads the retention of the table whose root is {@code store}. */
   public static CompletableFuture<StoredRetention> readRetention(ObjectStore store) {
     return INITIAL.readSuccessors(store);
   }
 
+  /** Reads the retention that applies to a pass with {@code options}. */
+  static CompletableFuture<StoredRetention> readRetention(
+      ObjectStore store, CleanupOptions options) {
+    boolean hasShortDefault =
+        options.retention().isEmpty()
+            && options
+                .defaultRetention()
+                .filter(period -> period.compareTo(INITIAL.period()) <= 0)
+                .isPresent();
+    return readRetention(store)
+        .thenCompose(
+            stored ->
+                hasShortDefault && stored.objectCount() == 0
+                    ? INITIAL_SHORT.readSuccessors(store)
+                    : completedFuture(stored));
+  }
+
+  /**
+   * Stores the retention that {@code options} choose, unless the stored one is at least as long.
+   * Completes when no decision that ignores the choice can land any more.
+   */
+  public static CompletableFuture<StoredRetention> storeRetention(
+      ObjectStore store, TableService committer, String tableName, CleanupOptions options) {
+    Duration chosenPeriod =
+        options
+            .retention()
+            .or(options::defaultRetention)
+            .filter(unused -> !options.dryRun())
+            .orElse(Duration.ZERO);
+    return readRetention(store, options)
+        .thenCompose(stored -> stored.raisePeriod(store, chosenPeriod))
+        .thenCompose(
+            stored ->
+                stored.objectCount() > 0
+                        && chosenPeriod.compareTo(
+                                (stored.isShort() ? INITIAL_SHORT : INITIAL).period())
+                            > 0
+                    ? stored.confirmBarrier(store, committer, tableName).thenApply(unused -> stored)
+                    : completedFuture(stored));
+  }
+
+  boolean isShort() {
+    return keyPrefix.equals(RetentionObjects.SHORT_KEY_PREFIX);
+  }
+
   /** Describes the first object that is damaged, or that a later one proves lost. */
   public static CompletableFuture<Optional<String>> findDamage(ObjectStore store) {
+    return INITIAL
+        .findSeriesDamage(store)
+        .thenCombine(
+            INITIAL_SHORT.findSeriesDamage(store), (first, second) -> first.or(() -> second));
+  }
+
+  private CompletableFuture<Optional<String>> findSeriesDamage(ObjectStore store) {
     CompletableFuture<Optional<String>> loss =
         store
-            .listObjects(KEY_PREFIX, "")
+            .listObjects(keyPrefix, "")
             .thenCompose(
                 page ->
-                    readRetention(store)
+                    readSuccessors(store)
                         .thenApply(
                             stored ->
                                 page.objects().stream()
@@ -48,27 +103,21 @@ public record StoredRetention(int objectCount, Duration period) {
                                         object ->
                                             Stream.ofNullable(
                                                 Longs.tryParse(
-                                                    object.key().substring(KEY_PREFIX.length()))))
+                                                    object.key().substring(keyPrefix.length()))))
                                     .filter(number -> number > stored.objectCount())
                                     .findFirst()
                                     .map(
                                         number ->
                                             "Object %s is missing, although %s%d exists"
                                                 .formatted(
-                                                    stored.getSuccessorKey(),
-                                                    KEY_PREFIX,
-                                                    number))));
+                                                    stored.getSuccessorKey(), keyPrefix, number))));
     return Futures.recoverFailure(
         loss,
         IllegalStateException.class,
         damage -> completedFuture(Optional.ofNullable(damage.getMessage())));
   }
 
-  /**
-   * Stores {@code chosenPeriod} unless the stored period is at least as long. An increase needs
-   * {@link #commitBarrier} next.
-   */
-  public CompletableFuture<StoredRetention> raisePeriod(ObjectStore store, Duration chosenPeriod) {
+  private CompletableFuture<StoredRetention> raisePeriod(ObjectStore store, Duration chosenPeriod) {
     long chosenMs = TimeUnit.MILLISECONDS.convert(chosenPeriod);
     if (chosenMs <= period.toMillis()) {
       return completedFuture(this);
@@ -79,8 +128,23 @@ public record StoredRetention(int objectCount, Duration period) {
         .thenCompose(stored -> stored.raisePeriod(store, chosenPeriod));
   }
 
-  /** Completes when no decision that ignores the stored period can land any more. */
-  public static CompletableFuture<Void> commitBarrier(TableService committer, String tableName) {
+  /**
+   * The writer of an increase may die before its barrier, so a marker object records the barrier.
+   */
+  private CompletableFuture<Void> confirmBarrier(
+      ObjectStore store, TableService committer, String tableName) {
+    String markerKey = keyPrefix + objectCount + "_barrier";
+    return store
+        .headObject(markerKey)
+        .thenCompose(
+            marker ->
+                marker.isPresent()
+                    ? completedFuture(null)
+                    : commitBarrier(committer, tableName)
+                        .thenCompose(unused -> store.putObject(markerKey, new byte[0])));
+  }
+
+  private static CompletableFuture<Void> commitBarrier(TableService committer, String tableName) {
     return committer
         .submitCommit(
             CommitRequest.newBuilder()
@@ -113,10 +177,10 @@ public record StoredRetention(int objectCount, Duration period) {
           "Object %s is damaged: it must hold a number of milliseconds above %d"
               .formatted(getSuccessorKey(), period.toMillis()));
     }
-    return new StoredRetention(objectCount + 1, Duration.ofMillis(periodMs));
+    return new StoredRetention(keyPrefix, objectCount + 1, Duration.ofMillis(periodMs));
   }
 
   private String getSuccessorKey() {
-    return RetentionObjects.getSuccessorKey(objectCount);
+    return RetentionObjects.getSuccessorKey(keyPrefix, objectCount);
   }
 }

@@ -160,7 +160,21 @@ public final class HistoryChecker {
     if (!request.hasRequiredRetentionObjectCount()) {
       return completedFuture(result);
     }
-    String key = RetentionObjects.getSuccessorKey(request.getRequiredRetentionObjectCount());
+    return checkRetentionSeries(
+            RetentionObjects.KEY_PREFIX, request.getRequiredRetentionObjectCount(), result)
+        .thenCompose(
+            checked ->
+                request.hasRequiredShortRetentionObjectCount()
+                    ? checkRetentionSeries(
+                        RetentionObjects.SHORT_KEY_PREFIX,
+                        request.getRequiredShortRetentionObjectCount(),
+                        checked)
+                    : completedFuture(checked));
+  }
+
+  private CompletableFuture<Result> checkRetentionSeries(
+      String keyPrefix, int objectCount, Result result) {
+    String key = RetentionObjects.getSuccessorKey(keyPrefix, objectCount);
     return parts
         .getObjectStore()
         .getObject(key)

@@ -7,6 +7,9 @@ import io.tablelog.core.format.LogRecord;
 public final class RetentionObjects {
   public static final String KEY_PREFIX = "retention_";
 
+  /** A separate series has the servers' retentions that do not exceed the default. */
+  public static final String SHORT_KEY_PREFIX = "retention_short_";
+
   /** Follows each increase, and makes committers check pending retention decisions again. */
   public static final LogRecord BARRIER =
       LogRecord.newBuilder().setRecordCleanup(CleanupProgress.getDefaultInstance()).build();
@@ -14,7 +17,7 @@ public final class RetentionObjects {
   private RetentionObjects() {}
 
   /** Returns the key of the increase that follows {@code objectCount} earlier ones. */
-  public static String getSuccessorKey(int objectCount) {
-    return KEY_PREFIX + (objectCount + 1);
+  public static String getSuccessorKey(String keyPrefix, int objectCount) {
+    return keyPrefix + (objectCount + 1);
   }
 }

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +67,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final ErasureMetrics erasureMetrics;
   private final Map<String, TrackedTable> tables = new HashMap<>();
   private final PeriodicTask task;
+  private final Optional<RetentionRecorder> recorder;
   private long listedHour;
   private int runningCount;
 
@@ -95,9 +97,12 @@ public final class CleanupScheduler implements AutoCloseable {
             scheduler,
             Comparators.min(interval.dividedBy(4), MAX_CHECK_INTERVAL),
             this::startDuePasses);
-    schedule
-        .retention()
-        .ifPresent(period -> RetentionRecorder.startRecording(pool.getStore(), pool, period));
+    this.recorder =
+        schedule
+            .retention()
+            .map(
+                period ->
+                    RetentionRecorder.startRecording(pool.getStore(), pool, scheduler, period));
   }
 
   /** Returns, by table, the seconds by which the next successful pass is overdue. */
@@ -120,6 +125,7 @@ public final class CleanupScheduler implements AutoCloseable {
   @Override
   public void close() {
     task.close();
+    recorder.ifPresent(RetentionRecorder::close);
   }
 
   private synchronized void startDuePasses() {

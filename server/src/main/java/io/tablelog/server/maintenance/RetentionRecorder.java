@@ -2,16 +2,20 @@ package io.tablelog.server.maintenance;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,64 +23,95 @@ import org.slf4j.LoggerFactory;
  * Stores a starting server's retention in every table. Each pass stores it too, but an idle table
  * waits a day for one, and meanwhile a cleanup with the default would delete its history.
  */
-final class RetentionRecorder {
+final class RetentionRecorder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionRecorder.class);
   private static final int CONCURRENCY = 8;
+  private static final Duration INITIAL_BACKOFF = Duration.ofSeconds(1);
+  private static final Duration MAX_BACKOFF = Duration.ofMinutes(5);
 
-  private RetentionRecorder() {}
+  private final ObjectStore warehouse;
+  private final TableService committer;
+  private final Scheduler scheduler;
+  private final Duration period;
+  private final Set<String> finishedNames = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
 
-  static void startRecording(ObjectStore warehouse, TableService committer, Duration period) {
-    if (period.compareTo(CleanupOptions.DEFAULT_RETENTION) <= 0) {
+  private RetentionRecorder(
+      ObjectStore warehouse, TableService committer, Scheduler scheduler, Duration period) {
+    this.warehouse = warehouse;
+    this.committer = committer;
+    this.scheduler = scheduler;
+    this.period = period;
+  }
+
+  /** Starts a recorder, which retries until every table has the period or it is closed. */
+  static RetentionRecorder startRecording(
+      ObjectStore warehouse, TableService committer, Scheduler scheduler, Duration period) {
+    RetentionRecorder recorder = new RetentionRecorder(warehouse, committer, scheduler, period);
+    recorder.recordInTables(INITIAL_BACKOFF);
+    return recorder;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void recordInTables(Duration backoff) {
+    if (closed) {
       return;
     }
-    Futures.observeOutcome(
-        warehouse
-            .listDirectories("")
+    var unused =
+        Futures.callOperation(() -> warehouse.listDirectories(""))
             .thenCompose(
                 names ->
                     Futures.mapConcurrently(
-                        names.stream().filter(TableNames::isValid).toList(),
+                        names.stream()
+                            .filter(
+                                name -> TableNames.isValid(name) && !finishedNames.contains(name))
+                            .toList(),
                         CONCURRENCY,
-                        name ->
-                            recordInTable(new PrefixedObjectStore(warehouse, name), period)
-                                .thenCompose(
-                                    isRaised ->
-                                        isRaised
-                                            ? tryCommitBarrier(committer, name)
-                                            : completedFuture(true)))),
-        outcomes -> {
-          if (!outcomes.contains(false)) {
-            LOG.info("Stored retention={} in all tables", period);
-          }
-        },
-        failure -> LOG.warn("Cannot store retention={} in all tables", period, failure));
+                        this::tryRecordInTable))
+            .whenComplete(
+                (outcomes, failure) -> {
+                  if (failure == null && !outcomes.contains(false)) {
+                    LOG.info("Stored retention={} in all tables", period);
+                  } else {
+                    LOG.warn(
+                        "Cannot store retention={} in all tables; retrying in {}",
+                        period,
+                        backoff,
+                        failure);
+                    scheduler.scheduleTask(
+                        backoff,
+                        () ->
+                            recordInTables(Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF)));
+                  }
+                });
   }
 
-  /** A table that accepts no commit must not keep the period from the other tables. */
-  private static CompletableFuture<Boolean> tryCommitBarrier(TableService committer, String name) {
-    return Futures.callOperation(() -> StoredRetention.commitBarrier(committer, name))
-        .thenApply(unused -> true)
-        .exceptionally(
-            failure -> {
-              LOG.warn(
-                  "A running cleanup of table={} may ignore the stored retention", name, failure);
-              return false;
-            });
-  }
-
-  /** Yields whether the stored period was shorter. */
-  private static CompletableFuture<Boolean> recordInTable(ObjectStore directory, Duration period) {
+  /** A table that fails must not keep the period from the other tables. */
+  private CompletableFuture<Boolean> tryRecordInTable(String name) {
+    ObjectStore directory = new PrefixedObjectStore(warehouse, name);
     return directory
         .headObject(LogFile.getKey(1))
         .thenCompose(
             firstLogObject ->
                 firstLogObject.isEmpty()
-                    ? completedFuture(false)
-                    : StoredRetention.readRetention(directory)
-                        .thenCompose(
-                            stored ->
-                                stored
-                                    .raisePeriod(directory, period)
-                                    .thenApply(raised -> !raised.equals(stored))));
+                    ? completedFuture(null)
+                    : StoredRetention.storeRetention(
+                        directory,
+                        committer,
+                        name,
+                        CleanupOptions.DEFAULT.withDefaultRetention(period)))
+        .handle(
+            (stored, failure) -> {
+              if (failure == null) {
+                finishedNames.add(name);
+              } else {
+                LOG.warn("Cannot store retention={} in table={}", period, name, failure);
+              }
+              return failure == null;
+            });
   }
 }
