@@ -3,6 +3,7 @@ package io.tablelog.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.Change;
@@ -26,6 +27,7 @@ import io.tablelog.testing.ObjectText;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -503,6 +505,24 @@ class ErasureTest extends ScenarioTest {
 
     loop.awaitResult(cleaner.catalog().cleanupTable(cleaner.getEngine(), ERASURE));
 
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void keepsTheStagedListsOfABackupThatOnlyAddedKeys() {
+    cluster.partByteCount = 128;
+    appendAndClose(SECRET);
+    StoredTable stored = new StoredTable(storage);
+    Map<String, byte[]> backup =
+        Maps.toMap(storage.listKeys(StoredTable.PREFIX), stored::readBytes);
+    deleteRows(SECRET);
+    runCleanup(ERASURE);
+    backup.forEach(
+        (key, bytes) -> storage.objects.putObject(StoredTable.PREFIX + key, bytes).join());
+
+    runCleanup(ERASURE.withFullSweep(true));
+
+    assertThat(loop.awaitResult(cluster.verifyTable(startClient())).problems()).isEmpty();
     assertThat(listKeysWithSecret()).isEmpty();
   }
 

@@ -8,8 +8,10 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,23 @@ class RepairedBaselineTest extends ScenarioTest {
     deleteAndRepairBaseline(version);
 
     assertThat(scanFiles(reader, version)).hasSize(1);
+  }
+
+  @Test
+  void movesTheHintToAnObjectThatNamesTheNewBaseline() {
+    deleteAndRepairBaseline(createBaseline());
+
+    long sequence =
+        LogHint.readHint(new PrefixedObjectStore(storage.objects, Cluster.TABLE)).join();
+
+    assertThat(storage.listKeys(StoredTable.PREFIX))
+        .contains(
+            new StoredTable(storage)
+                .readLogObject(sequence)
+                .body()
+                .getBaseline()
+                .getManifest()
+                .getKey());
   }
 
   @Test

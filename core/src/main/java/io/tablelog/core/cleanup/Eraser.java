@@ -9,6 +9,7 @@ import io.tablelog.core.format.Erasure;
 import io.tablelog.core.format.ErasureProgress;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.log.LogSearch;
@@ -96,7 +97,12 @@ final class Eraser {
               }
               damagedLeaseId = snapshot.getErasure().getBaseline().getLeaseId();
               return readHead()
-                  .thenCompose(unused -> startRoundIfDue(/* isRepair= */ true, MAX_ATTEMPT_COUNT));
+                  .thenCompose(unused -> startRoundIfDue(/* isRepair= */ true, MAX_ATTEMPT_COUNT))
+                  // A process starts at the hinted object, which must not name the lost baseline.
+                  .thenCompose(
+                      unused ->
+                          LogHint.writeHint(
+                              context.engine().getStore(), snapshot.state().getSequence()));
             });
   }
 

@@ -5,7 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.index.StagedRedaction;
+import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectInfo;
 import java.nio.ByteBuffer;
@@ -137,12 +140,36 @@ final class MetadataSweep {
     return CleanupSnapshot.readHead(context.engine())
         .thenApply(CleanupSnapshot::getErasure)
         .thenCompose(
-            erasure ->
-                erasure.getProgress().getRedactedSequence()
-                        >= Math.min(
-                            lease.getLastCommitSequence(), erasure.getBaseline().getSequence())
-                    ? context.deleter().deleteOrphans(copiedParts)
-                    : completedFuture(null));
+            erasure -> {
+              long lastSequence =
+                  Math.min(lease.getLastCommitSequence(), erasure.getBaseline().getSequence());
+              return erasure.getProgress().getRedactedSequence() >= lastSequence
+                  ? deleteUnreferencedParts(
+                      copiedParts, lease.getFirstCommitSequence(), lastSequence)
+                  : completedFuture(null);
+            });
+  }
+
+  /** Reads the stored log objects, because a restored backup can bring back their originals. */
+  private CompletableFuture<Void> deleteUnreferencedParts(
+      List<ObjectInfo> parts, long firstSequence, long lastSequence) {
+    Set<String> referencedKeys = new HashSet<>();
+    return new LogReader("", context.engine().getStore(), new LogCache(0))
+        .visitRange(
+            firstSequence,
+            lastSequence,
+            file -> {
+              LogRedaction.listStagedParts(file).forEach(part -> referencedKeys.add(part.getKey()));
+              return completedFuture(true);
+            })
+        .thenCompose(
+            unused ->
+                context
+                    .deleter()
+                    .deleteOrphans(
+                        parts.stream()
+                            .filter(part -> !referencedKeys.contains(part.key()))
+                            .toList()));
   }
 
   /** Returns the staged parts whose redacted copies are among {@code objects} too. */

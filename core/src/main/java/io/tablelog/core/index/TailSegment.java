@@ -52,7 +52,8 @@ final class TailSegment implements Source {
   public CompletableFuture<FilePart> loadFiles(
       StatisticsSelection statistics, PartStore store, LoadPriority priority) {
     CompletableFuture<FilePart> current = files.get();
-    if (current != null) {
+    // A failure, such as a full heap, must not outlast its cause.
+    if (current != null && !current.isCompletedExceptionally()) {
       return current;
     }
     CompletableFuture<Void> start = new CompletableFuture<>();
@@ -61,7 +62,7 @@ final class TailSegment implements Source {
             unused ->
                 Work.computeUrgently(
                     store, getByteCount() > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
-    if (!files.compareAndSet(null, created)) {
+    if (!files.compareAndSet(current, created)) {
       return loadFiles(statistics, store, priority);
     }
     start.complete(null);
