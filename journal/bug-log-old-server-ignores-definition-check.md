@@ -1,15 +1,11 @@
-# A handle did not notice that its committer ignores definition checks
+# A released server ignored the definition check
 
-**Partly open.** A handle's first commit through a released server is unchecked, unless such a server has answered one of its reads.
+Still open for an `alter` that drops no field and lands while the request is in flight. The table is then as if the write had come first, so no value is lost.
+A released server has no rule by which such an `alter` refuses a plain write, and refusing all of its commits would end the documented rollback.
 
-**Found by** a model tester.
-
-**Symptom.** After a server rollback, a handle kept appending to a replaced column.
-
-**Cause.** It judged the committer by the responder of its last read.
-
-**Fix.** Commit responses say whether the condition is enforced. After one that does not, the handle checks the head before each commit.
-
-**Cost.** None.
-
-**Test.** `DefinitionCheckTest.checksTheHeadItselfOnceACommitterHasIgnoredTheCondition`.
+- **Found by** a model tester.
+- **Symptom.** After a server rollback, a handle appended to a replaced column.
+- **Cause.** Released servers ignore `required_definition_version`, and the handle learned that only from the answer to a commit that had already landed.
+- **Fix.** An unchecked request uses a gRPC method that those servers lack. The client then checks the head, and adds a read predicate that names every field and matches no file. Both releases refuse such a request atomically if a field has been dropped.
+- **Cost.** Through a released server: one head read for each commit, and one rejected call for each handle.
+- **Test.** `DefinitionCheckTest.checksADropThatLandsJustBeforeAnOldServerGetsTheRequest` and `refusesTheFirstCommitThroughAnOldServerAfterANameIsReused`, whose second case is an expected failure.

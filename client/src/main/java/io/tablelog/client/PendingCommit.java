@@ -9,7 +9,6 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
-import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.StagedFiles;
@@ -281,7 +280,8 @@ final class PendingCommit {
                             request,
                             attempt.check(),
                             previewListener,
-                            entry -> isFirstCall && isOwnEntry(entry))
+                            entry ->
+                                isFirstCall && BatchId.fromEntry(entry).equals(generateBatchId()))
                         .whenComplete(
                             (committed, failure) -> {
                               if (failure == null) {
@@ -379,15 +379,6 @@ final class PendingCommit {
     return removed.containsPath(addition)
         ? addition.findDeletionVector().map(DeletionVector::path).stream()
         : addition.listObjectPaths().stream();
-  }
-
-  /** No other write has this one's generated batch id, transaction lease or upload. */
-  private boolean isOwnEntry(Entry entry) {
-    return BatchId.fromEntry(entry).equals(generateBatchId())
-        || entry.getData().getTransactionLeaseId() == upload.leaseId()
-        || entry.getData().getUploadsList().stream()
-            .anyMatch(
-                consumed -> upload.equals(new Upload(consumed.getLeaseId(), consumed.getNumber())));
   }
 
   private void recordCommit(DataChange change, Committed committed, long sentNanos) {

@@ -231,7 +231,8 @@ final class TableSession {
   }
 
   /**
-   * Like the other form, but reports no duplicate if a copy of this request logged the original.
+   * Like the other form. The entry of a generated batch id is not read, so {@code isOwnEntry} tells
+   * from its batch key whether a copy of this request logged it.
    */
   CompletableFuture<Committed> sendCommit(
       CommitRequest request,
@@ -240,11 +241,19 @@ final class TableSession {
       java.util.function.Predicate<Entry> isOwnEntry) {
     DefinitionCondition condition =
         new DefinitionCondition(this, check, sent -> submitCommit(sent, previewListener));
-    return Futures.callOperation(() -> condition.sendRequest(request))
+    long requestId = getScheduler().nextRandomLong();
+    CommitRequest.Builder identified = request.toBuilder();
+    identified.getRecordBuilder().getEntryBuilder().setRequestId(requestId);
+    return Futures.callOperation(() -> condition.sendRequest(identified.build()))
         .thenApply(RefusalException::requireAccepted)
         .thenCompose(
             accepted ->
-                headReads.acknowledgeCommit(() -> recordCommit(request, accepted, isOwnEntry)))
+                headReads.acknowledgeCommit(
+                    () ->
+                        recordCommit(
+                            request,
+                            accepted,
+                            isOwnEntry.or(entry -> entry.getRequestId() == requestId))))
         .exceptionally(
             failure -> {
               throw Failures.translateCommitFailure(failure);

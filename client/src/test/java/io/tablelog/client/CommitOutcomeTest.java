@@ -16,7 +16,6 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
-import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +40,7 @@ class CommitOutcomeTest extends InterceptedFixture {
   }
 
   @Test
-  void reportsNoDuplicateToAnAppendWithoutOwnFilesWhoseFirstCopyLanded() throws Exception {
+  void reportsNoDuplicateToAnAppendWithoutOwnFilesWhoseFirstCopyLanded() {
     try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
       commitHandler =
           request -> pool.submitCommit(request).thenCompose(lost -> pool.submitCommit(request));
@@ -49,9 +48,21 @@ class CommitOutcomeTest extends InterceptedFixture {
       Committed committed = append.commitBatch(BATCH);
 
       assertThat(committed.version()).isEqualTo(2);
-      KnownBugs.expectFailure(
-          "log-own-commit-reported-as-duplicate",
-          () -> assertThat(committed.duplicate()).isFalse());
+      assertThat(committed.duplicate()).isFalse();
+    }
+  }
+
+  @Test
+  void reportsADuplicateOfExistingFilesOnlyToARerun() {
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    try (DurableLease lease = table.openLease(Duration.ofHours(1))) {
+      List<DataFile> files = createFiles(lease.createFileAllocator(), "a", 1);
+      storeFiles(table, files);
+      commitHandler =
+          request -> pool.submitCommit(request).thenCompose(lost -> pool.submitCommit(request));
+
+      assertThat(handle.commitFiles(files, BATCH).join()).isEqualTo(new Committed(2, false));
+      assertThat(handle.commitFiles(files, BATCH).join()).isEqualTo(new Committed(2, true));
     }
   }
 
@@ -83,6 +94,7 @@ class CommitOutcomeTest extends InterceptedFixture {
       commitHandler =
           request -> pool.submitCommit(request).thenCompose(lost -> pool.submitCommit(request));
       readHandler = request -> createFailure(ServiceException.Code.PERMISSION_DENIED);
+      changesHandler = request -> createFailure(ServiceException.Code.PERMISSION_DENIED);
 
       assertThatThrownBy(() -> append.commitBatch(BATCH))
           .isInstanceOf(CommitOutcomeUnknownException.class);

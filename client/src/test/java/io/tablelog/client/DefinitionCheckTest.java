@@ -17,13 +17,18 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DefinitionCheckTest extends InterceptedFixture {
   private static final BatchId BATCH = BatchId.of("writer", 1);
@@ -114,24 +119,63 @@ class DefinitionCheckTest extends InterceptedFixture {
     }
   }
 
-  @Test
-  void refusesAReplacementThatLandsJustBeforeAnOldServerGetsTheRequest() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checksADropThatLandsJustBeforeAnOldServerGetsTheRequest(boolean reusesName) {
     try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
       addFiles(append, "a", 1);
+      AtomicBoolean hasAltered = new AtomicBoolean();
       commitHandler =
           request ->
-              CompletableFuture.runAsync(() -> other.alterTable(REPLACEMENT))
-                  .thenCompose(
-                      unused ->
-                          pool.submitCommit(
-                              request.toBuilder().clearRequiredDefinitionVersion().build()));
+              request.getRequiresEnforcement() || hasAltered.getAndSet(true)
+                  ? commitAsOldServer(request)
+                  : other
+                      .getAsync()
+                      .alterTable(reusesName ? List.of(REPLACEMENT) : List.of(dropColumn("id")))
+                      .thenCompose(unused -> commitAsOldServer(request));
 
       var conflict =
           catchThrowableOfType(CommitConflictException.class, append::commitWithoutBatchId);
 
-      KnownBugs.expectFailure(
-          "log-old-server-ignores-definition-check", () -> assertThat(conflict).isNotNull());
+      assertThat(conflict != null).isEqualTo(reusesName);
+      assertThat(listFiles(table)).hasSize(reusesName ? 0 : 1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheFirstCommitThroughAnOldServerAfterANameIsReused(boolean isInFlight)
+      throws Exception {
+    List<SchemaChange> changes = List.of(renameColumn("id", "x"), addColumn("id", BIGINT));
+    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
+      addFiles(append, "a", 1);
+      AtomicBoolean hasAltered = new AtomicBoolean();
+      commitHandler =
+          request ->
+              (isInFlight && request.getRequiresEnforcement()) || hasAltered.getAndSet(true)
+                  ? commitAsOldServer(request)
+                  : other
+                      .getAsync()
+                      .alterTable(changes)
+                      .thenCompose(unused -> commitAsOldServer(request));
+
+      var conflict =
+          catchThrowableOfType(CommitConflictException.class, append::commitWithoutBatchId);
+
+      if (isInFlight) {
+        KnownBugs.expectFailure(
+            "log-old-server-ignores-definition-check", () -> assertThat(conflict).isNotNull());
+      } else {
+        assertThat(conflict).isNotNull();
+      }
+    }
+  }
+
+  private CompletableFuture<CommitResponse> commitAsOldServer(CommitRequest request) {
+    return request.getRequiresEnforcement()
+        ? CompletableFuture.completedFuture(
+            CommitResponse.newBuilder().setLacksEnforcement(true).build())
+        : pool.submitCommit(request.toBuilder().clearRequiredDefinitionVersion().build());
   }
 
   @Test

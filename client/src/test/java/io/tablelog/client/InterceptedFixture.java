@@ -24,6 +24,8 @@ abstract class InterceptedFixture extends DirectModeFixture {
   volatile Function<CommitRequest, CompletableFuture<CommitResponse>> commitHandler =
       pool::submitCommit;
   volatile Function<ReadRequest, CompletableFuture<ReadResponse>> readHandler = pool::readSnapshot;
+  volatile Function<ChangesRequest, CompletableFuture<ChangesResponse>> changesHandler =
+      pool::readChanges;
   final AsyncCatalog intercepted =
       new AsyncCatalog(
           SystemScheduler.getInstance(),
@@ -59,7 +61,7 @@ abstract class InterceptedFixture extends DirectModeFixture {
     @Override
     public CompletableFuture<ChangesResponse> readChanges(
         ChangesRequest request, RequestContext context) {
-      return pool.readChanges(request);
+      return changesHandler.apply(request);
     }
   }
 }

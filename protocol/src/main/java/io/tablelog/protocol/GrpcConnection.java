@@ -94,11 +94,20 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
       headers.put(Wire.RENEWAL, "true");
     }
     return sendCall(
-        commitChannel,
-        TablesGrpc.getCommitMethod(),
-        request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
-        headers,
-        context);
+            commitChannel,
+            request.getRequiresEnforcement()
+                ? TablesGrpc.getCommitConditionallyMethod()
+                : TablesGrpc.getCommitMethod(),
+            request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
+            headers,
+            context)
+        .exceptionallyCompose(
+            failure ->
+                request.getRequiresEnforcement()
+                        && Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                    ? CompletableFuture.completedFuture(
+                        CommitResponse.newBuilder().setLacksEnforcement(true).build())
+                    : failedFuture(failure));
   }
 
   @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.log.LogFile;
-import io.tablelog.testing.KnownBugs;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +28,6 @@ class OldHintTest extends ServerFixture {
     long fileCount =
         openClient(startServer(configureServer())).loadTable(TABLE).getSnapshot().getFileCount();
 
-    KnownBugs.expectFailure("log-gap-after-old-hint", () -> assertThat(fileCount).isEqualTo(80));
+    assertThat(fileCount).isEqualTo(80);
   }
 }

@@ -70,7 +70,11 @@ class CleanupTest extends ScenarioTest {
 
     loop.awaitResult(cleaner.runCleanup(NO_RETENTION));
     loop.awaitResult(cleaner.runCleanup(CleanupOptions.DEFAULT));
-    assertThat(storage.requestCounts.elementSet()).containsExactly(Method.GET);
+    assertThat(storage.requestCounts.elementSet())
+        .containsExactlyInAnyOrder(Method.GET, Method.LIST);
+    assertThat(storage.requestCounts.count(Method.LIST))
+        .as("the listing that opens the log")
+        .isOne();
   }
 
   @Test

@@ -181,7 +181,7 @@ final class InboxReader {
       if (slot != null && slot.getWriteId() != writeIds[index]) {
         writeIds[index] = slot.getWriteId();
         writerCount++;
-        slot.getRequestsList().forEach(request -> startRequest(request, slot.getBaseSequence()));
+        startRequests(slot);
       }
     }
     addSlotCount(Math.min(InboxSlots.MAX_SLOT_COUNT, writerCount * SLOTS_PER_WRITER));
@@ -194,7 +194,27 @@ final class InboxReader {
     return objectCount >= 0 && objectCount < InboxCopy.LIFETIME_OBJECT_COUNT;
   }
 
-  /** The answer is discarded, because the request's writer derives it from the log. */
+  /**
+   * A copy or a backup of a table can have a slot whose files it lacks. Such a slot was written
+   * before this process opened the table, so its base object is either no newer than that, or from
+   * another history.
+   */
+  private void startRequests(InboxSlot slot) {
+    if (slot.getBaseSequence() > follower.getOpeningSequence()) {
+      // After a failure, the writer stores its requests again.
+      var unused =
+          log.readFile(slot.getBaseSequence())
+              .thenAccept(
+                  base -> {
+                    if (!slot.hasBaseChecksum() || slot.getBaseChecksum() == base.checksum()) {
+                      slot.getRequestsList()
+                          .forEach(request -> startRequest(request, base.getSequence()));
+                    }
+                  });
+    }
+  }
+
+  /** Thread-safe. The answer is discarded, because the request's writer derives it from the log. */
   private void startRequest(InboxRequest request, long baseSequence) {
     if (runningRequestIds.add(request.getId())) {
       PendingCommit pending = new PendingCommit(request, baseSequence);

@@ -58,7 +58,8 @@ final class InboxWriter {
     InboxSlot.Builder slot =
         InboxSlot.newBuilder()
             .setWriteId(scheduler.nextRandomLong())
-            .setBaseSequence(state.getSequence());
+            .setBaseSequence(state.getSequence())
+            .setBaseChecksum(state.position().checksum());
     for (PendingCommit pending : commits) {
       if (pending.inboxCopy == null) {
         pending.inboxCopy = new InboxCopy(scheduler.nextRandomLong(), state.getSequence());

@@ -138,7 +138,7 @@ public final class HeadProbe {
 
   /** Returns whether the state's successor may have been written and then lost. */
   public boolean mayMissGap() {
-    return !isConfirmedWithin(MINIMUM_OBJECT_LIFETIME);
+    return !isConfirmedWithin(MINIMUM_OBJECT_LIFETIME) || follower.isBehindListing();
   }
 
   /** Records that the state includes every object created before {@code startNanos}. */
@@ -179,10 +179,14 @@ public final class HeadProbe {
 
   private CompletableFuture<Void> sendProbe(int windowSize) {
     if (follower.findState() == null) {
-      return loadLimiter.apply(follower::catchUpBeyondGaps);
+      // A slow listing must not delay the loads of other tables, so it ends outside the limiter.
+      return loadLimiter
+          .apply(follower::catchUpBeyondGaps)
+          .thenCompose(unused -> follower.awaitListing())
+          .thenCompose(unused -> follower.catchUpWithListing());
     }
     if (mayMissGap()) {
-      return follower.catchUpBeyondGaps();
+      return follower.catchUpWithListing().thenCompose(unused -> follower.catchUpBeyondGaps());
     }
     return windowSize < MAXIMUM_WINDOW_SIZE || isConfirmedWithin(LONG_BACKLOG_PERIOD)
         ? follower.catchUp(windowSize)

@@ -11,14 +11,17 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,9 @@ public final class LogFollower {
   /** After this many damaged checkpoints, recovery replays the whole log. */
   private static final int MAXIMUM_FALLBACK_COUNT = 2;
 
+  /** A slow listing must not fail the requests that wait for a table to open. */
+  private static final Duration OPENING_LISTING_TIMEOUT = Duration.ofSeconds(2);
+
   private record PreparedState(TableState before, TableState after) {}
 
   private final ObjectStore store;
@@ -44,8 +50,11 @@ public final class LogFollower {
   private final StateLoader loader;
   private final RecentVersions recentVersions = new RecentVersions();
 
+  private final AtomicLong listedSequence = new AtomicLong();
   private volatile @Nullable TableState state;
   private volatile @Nullable PreparedState prepared;
+  private volatile long openingSequence;
+  private volatile CompletableFuture<Void> listing = completedFuture(null);
   private CompletableFuture<Void> rebase = completedFuture(null);
   private CompletableFuture<Void> recovery = completedFuture(null);
 
@@ -67,6 +76,11 @@ public final class LogFollower {
       throw new IllegalStateException("The table has not been loaded");
     }
     return current;
+  }
+
+  /** Returns the head at which this process opened the table. */
+  public long getOpeningSequence() {
+    return openingSequence;
   }
 
   public ObjectStore getStore() {
@@ -194,6 +208,53 @@ public final class LogFollower {
         .thenCompose(this::advanceTo);
   }
 
+  /**
+   * Starts to list the keys after {@code foundSequence}, and returns that sequence. A restored hint
+   * may be older than a gap of any length.
+   */
+  private long startListing(long foundSequence) {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    listing = finished;
+    Scheduler.Cancellable timer =
+        loader.getScheduler().scheduleTask(OPENING_LISTING_TIMEOUT, () -> finished.complete(null));
+    var unused =
+        LogHint.listHighestSequence(store, foundSequence)
+            .thenAccept(sequence -> listedSequence.accumulateAndGet(sequence, Math::max))
+            .whenComplete(
+                (listed, failure) -> {
+                  if (failure != null) {
+                    LOGGER.debug("Cannot list the log of {}", store.getLocation(""), failure);
+                  }
+                  timer.cancelTask();
+                  finished.complete(null);
+                });
+    return foundSequence;
+  }
+
+  /** The future never fails. A listing that outlasts it still affects {@link #isBehindListing}. */
+  CompletableFuture<Void> awaitListing() {
+    return listing;
+  }
+
+  boolean isBehindListing() {
+    TableState current = state;
+    return current != null && current.getSequence() < listedSequence.get();
+  }
+
+  /** Advances to the last listed object, or fails if that needs a lost one. */
+  CompletableFuture<Void> catchUpWithListing() {
+    if (!isBehindListing()) {
+      return completedFuture(null);
+    }
+    return catchUp(1)
+        .thenCompose(
+            unused ->
+                isBehindListing()
+                    ? LogSearch.findHeadBeyondGaps(log, listedSequence.get(), INITIAL_WINDOW_SIZE)
+                        .thenCompose(this::reloadState)
+                    : completedFuture(null));
+  }
+
   /** Continues the search from the hinted object, if it exists beyond {@code foundSequence}. */
   private CompletableFuture<Long> followHint(long foundSequence, long hintedSequence) {
     if (hintedSequence == 0) {
@@ -224,6 +285,7 @@ public final class LogFollower {
     if (hintedSequence == 0) {
       return LogSearch.findHeadBeyondGaps(log, 0, INITIAL_WINDOW_SIZE)
           .thenCompose(this::followListing)
+          .thenApply(this::startListing)
           .thenCompose(this::advanceTo);
     }
     // The hinted object is requested first, because the next round of requests depends on it.
@@ -234,7 +296,8 @@ public final class LogFollower {
                 file.isEmpty() ? completedFuture(Optional.empty()) : loadRecentState(file.get()));
     // The search for the head overlaps the loading of the hinted state.
     CompletableFuture<Long> head =
-        LogSearch.findHeadBeyondGaps(log, hintedSequence, INITIAL_WINDOW_SIZE);
+        LogSearch.findHeadBeyondGaps(log, hintedSequence, INITIAL_WINDOW_SIZE)
+            .thenApply(this::startListing);
     return hintedState.thenCompose(
         loaded ->
             head.thenCompose(
@@ -309,6 +372,9 @@ public final class LogFollower {
   }
 
   private synchronized void replaceState(TableState loaded) {
+    if (state == null) {
+      openingSequence = loaded.getSequence();
+    }
     recentVersions.resetToState(loaded);
     state = loaded;
   }

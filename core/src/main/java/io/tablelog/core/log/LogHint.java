@@ -70,8 +70,8 @@ public final class LogHint {
             .thenApply(objects -> objects.stream().anyMatch(Optional::isPresent));
   }
 
-  private static CompletableFuture<Long> listHighestSequence(
-      ObjectStore store, long knownSequence) {
+  /** Returns the highest listed sequence above {@code knownSequence}, or 0. */
+  public static CompletableFuture<Long> listHighestSequence(ObjectStore store, long knownSequence) {
     AtomicLong highest = new AtomicLong();
     return Listings.visitRange(
             store,

@@ -13,6 +13,8 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.grpc.util.MutableHandlerRegistry;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
@@ -114,17 +116,16 @@ public final class RpcListener {
    * server's own.
    */
   public void startServing(RequestGate gate, Consumer<String> follow) {
+    ServerCallHandler<CommitRequest, CommitResponse> commitHandler =
+        serveTable(
+            gate,
+            request ->
+                new TableRequest.Commit(
+                    request.toBuilder().setCapabilities(request.getCapabilities()).build()));
     handlers.addService(
         ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
-            .addMethod(
-                TablesGrpc.getCommitMethod(),
-                serveTable(
-                    gate,
-                    request ->
-                        new TableRequest.Commit(
-                            request.toBuilder()
-                                .setCapabilities(request.getCapabilities())
-                                .build())))
+            .addMethod(TablesGrpc.getCommitMethod(), commitHandler)
+            .addMethod(TablesGrpc.getCommitConditionallyMethod(), commitHandler)
             .addMethod(
                 TablesGrpc.getCheckConflictsMethod(),
                 serveTable(

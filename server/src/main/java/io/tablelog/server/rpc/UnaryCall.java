@@ -127,9 +127,9 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
 
   /** A commit without the table header may be a renewal, which only its message can show. */
   private RequestClass classifyCall(Metadata headers) {
-    if (!call.getMethodDescriptor()
-        .getFullMethodName()
-        .equals(TablesGrpc.getCommitMethod().getFullMethodName())) {
+    String method = call.getMethodDescriptor().getFullMethodName();
+    if (!method.equals(TablesGrpc.getCommitMethod().getFullMethodName())
+        && !method.equals(TablesGrpc.getCommitConditionallyMethod().getFullMethodName())) {
       return RequestClass.READ;
     }
     return headers.containsKey(Wire.RENEWAL) || !headers.containsKey(Wire.TABLE)

@@ -1,0 +1,11 @@
+# A long gap after an old hint was taken for the end of the log
+
+Still open while listings fail or take over 2 s. No bounded set of GETs can tell the end of the log from a gap of unknown length. Waiting for the listing
+without a limit was built and run, and [failed the commits of undamaged tables](bug-log-slow-listing-fails-commits.md).
+
+- **Found by** a model-made review, and reproduced by the test below.
+- **Symptom.** With 24 or more log objects lost just after a restored `log_hint`, a read returned an old version, and a commit forked the log. The same happened if the hint and all five sampled keys were lost.
+- **Cause.** A valid hint ruled out a listing.
+- **Fix.** Every process lists the keys after the head when it opens a table, while the state loads. It waits at most 2 s, outside the limiter of loads. A later result still makes the next read or commit move past the gap, or fail.
+- **Cost.** One LIST for each opening, and up to 2 s if listings are slow.
+- **Test.** `OldHintTest` and `LogGapTest.commitsNothingIntoAGapThatOnlyAListingShows`. `LogGapTest.findsTheHeadBeyondALongGapWhileListingsFail` is an expected failure.
