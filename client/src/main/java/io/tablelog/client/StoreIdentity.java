@@ -3,11 +3,16 @@ package io.tablelog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.StoreCheck;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.RequestContext;
@@ -20,12 +25,13 @@ import io.tablelog.storage.StoredObject;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks once that a client and its servers use the same store, before a commit refers to objects
- * that the client has stored. Equal locations do not prove that, because two S3 endpoints can have
- * a bucket of one name. Thread-safe.
+ * Checks that a client and its servers use the same store, before a commit refers to objects that
+ * the client has stored or read. Equal locations do not prove that, because two S3 endpoints can
+ * have a bucket of one name. Thread-safe.
  */
 final class StoreIdentity {
   private static final Duration EARLY_READ_TIMEOUT = Duration.ofSeconds(30);
@@ -39,41 +45,107 @@ final class StoreIdentity {
 
   /** Returns a view of {@code connection} that denies such commits if the stores differ. */
   ServerConnection guardConnection(ServerConnection connection) {
-    return new ServerConnection() {
-      @Override
-      public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
-        if (refersToObjects(request)) {
-          return checkStore(connection, request.getTable(), context)
-              .thenCompose(unused -> connection.sendRequest(request, context));
-        }
-        CompletableFuture<R> response = connection.sendRequest(request, context);
-        if (request instanceof TableRequest.Commit commit
-            && commit.message().getRecord().hasOpenLease()) {
-          // The check overlaps the uploads. If it fails, the commit repeats it.
-          var unused =
-              response.thenCompose(
-                  opened ->
-                      checkStore(
-                          connection,
-                          request.getTable(),
-                          RequestContext.createWithTimeout(EARLY_READ_TIMEOUT)));
-        }
-        return response;
-      }
+    return new GuardedConnection(connection);
+  }
 
-      @Override
-      public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
-        return connection.pingServer(timeout);
+  private final class GuardedConnection implements ServerConnection {
+    private final ServerConnection connection;
+
+    /** The server process whose new log object has appeared in the client's store, or 0. */
+    private volatile long verifiedInstanceId;
+
+    private final AtomicLong comparedInstanceId = new AtomicLong(-1);
+
+    GuardedConnection(ServerConnection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+      if (!(request instanceof TableRequest.Commit commit)) {
+        return connection.sendRequest(request, context);
       }
-    };
+      LogRecord record = commit.message().getRecord();
+      if (permitsDeletion(record)) {
+        return compareHeads(connection, request.getTable(), context)
+            .thenCompose(unused -> connection.sendRequest(request, context));
+      }
+      if (refersToObjects(record)) {
+        return checkStore(connection, request.getTable(), context)
+            .thenCompose(unused -> sendWithCheck(request, findNewKey(record), context));
+      }
+      // The comparison overlaps the uploads. If it fails, the commit repeats it.
+      return record.hasOpenLease()
+          ? sendWithCheck(request, "", context)
+          : connection.sendRequest(request, context);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
+      return connection.pingServer(timeout);
+    }
+
+    /**
+     * A server on a fresh copy of the store has the same log, so an unverified one looks up {@code
+     * key}.
+     */
+    private <R> CompletableFuture<R> sendWithCheck(
+        TableRequest<R> request, String key, RequestContext context) {
+      StoreCheck check =
+          StoreCheck.newBuilder().setKey(key).setVerifiedInstanceId(verifiedInstanceId).build();
+      return connection
+          .sendRequest(
+              request.editCommit(commit -> commit.toBuilder().setStoreCheck(check).build()),
+              context)
+          .thenCompose(
+              response -> {
+                CommitResponse outcome = (CommitResponse) response;
+                if (outcome.getLacksCheckedKey()) {
+                  return requireAbsentKey(request.getTable() + "/" + key)
+                      .thenCompose(unused -> sendWithCheck(request, "", context));
+                }
+                if (outcome.hasAccepted() && !outcome.getAccepted().getDuplicate()) {
+                  startVerification(request.getTable(), outcome.getServerInstanceId());
+                }
+                return completedFuture(response);
+              });
+    }
+
+    private void startVerification(String table, long instanceId) {
+      if (comparedInstanceId.getAndSet(instanceId) != instanceId) {
+        Futures.observeOutcome(
+            compareHeads(connection, table, RequestContext.createWithTimeout(EARLY_READ_TIMEOUT)),
+            unused -> verifiedInstanceId = instanceId,
+            failure -> comparedInstanceId.set(-1));
+      }
+    }
+  }
+
+  private CompletableFuture<Void> requireAbsentKey(String key) {
+    return translateStorageFailure(
+        warehouse
+            .headObject(key)
+            .thenAccept(
+                object -> {
+                  if (object.isPresent()) {
+                    throw new ServiceException(
+                        Code.PERMISSION_DENIED,
+                        "The server uses another store than this client, and lacks %s; check the storage endpoint"
+                            .formatted(warehouse.getLocation(key)));
+                  }
+                }));
   }
 
   private CompletableFuture<Void> checkStore(
       ServerConnection connection, String table, RequestContext context) {
     CompletableFuture<Void> started = comparison;
-    if (started != null && !started.isCompletedExceptionally()) {
-      return started;
-    }
+    return started != null && !started.isCompletedExceptionally()
+        ? started
+        : compareHeads(connection, table, context);
+  }
+
+  private CompletableFuture<Void> compareHeads(
+      ServerConnection connection, String table, RequestContext context) {
     ReadRequest read = TableSession.selectAtLeast(0).setTable(table).build();
     return connection
         .sendRequest(new TableRequest.SnapshotRead(read, false), context)
@@ -88,15 +160,33 @@ final class StoreIdentity {
             });
   }
 
-  private static boolean refersToObjects(TableRequest<?> request) {
-    if (!(request instanceof TableRequest.Commit commit)) {
-      return false;
-    }
-    LogRecord record = commit.message().getRecord();
+  private static boolean permitsDeletion(LogRecord record) {
+    return record.hasRetain()
+        || record.hasRecordCleanup()
+        || record.hasRecordErasure()
+        || record.hasPublishBaseline();
+  }
+
+  private static boolean refersToObjects(LogRecord record) {
     return record.getEntry().hasData()
         || record.hasPublishCheckpoint()
-        || record.hasPublishBaseline()
+        || record.hasMarkLease()
         || record.hasPublishExport();
+  }
+
+  /** Returns the key of an object that was stored for {@code record}, or an empty string. */
+  private static String findNewKey(LogRecord record) {
+    FileSet added = record.getEntry().getData().getAdded();
+    return added.getPartsCount() > 0
+        ? added.getParts(0).getKey()
+        : FileList.wrapTrusted(added.getInlineFiles().toByteArray()).stream()
+            .findFirst()
+            .map(
+                file ->
+                    file.findDeletionVector()
+                        .map(DeletionVector::path)
+                        .orElse(file.getPhysicalPath()))
+            .orElse("");
   }
 
   /**
@@ -117,7 +207,11 @@ final class StoreIdentity {
                             .formatted(warehouse.getLocation(key)));
                   }
                 });
-    // A client that may not read the log cannot compare the stores.
+    return translateStorageFailure(compared);
+  }
+
+  /** A client that may not read the log cannot compare the stores. */
+  private static CompletableFuture<Void> translateStorageFailure(CompletableFuture<Void> compared) {
     return Futures.recoverFailure(
         compared,
         StorageException.class,

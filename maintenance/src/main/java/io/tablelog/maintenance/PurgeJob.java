@@ -79,7 +79,7 @@ final class PurgeJob {
     importedFiles = values.importedFiles();
     Predicate selection = filter;
     if (importedFiles.isPresent() && !filter.equals(Predicates.alwaysTrue())) {
-      Predicate affected = SharedVectors.matchAffectedPartitions(catalog.loadTable(name));
+      Predicate affected = matchAffectedPartitions();
       if (!affected.equals(Predicates.alwaysFalse())) {
         selection = Predicates.or(filter, affected);
         rewriteFiles(selection);
@@ -106,6 +106,14 @@ final class PurgeJob {
       isErased = awaitErasure(sequence);
     }
     return createResult(isErased, /* retainedUntil= */ null);
+  }
+
+  private Predicate matchAffectedPartitions() {
+    try {
+      return SharedVectors.matchAffectedPartitions(catalog.loadTable(name));
+    } catch (TableNotFoundException | TableDroppedException dropped) {
+      return Predicates.alwaysFalse();
+    }
   }
 
   private void rewriteFiles(Predicate selection) {

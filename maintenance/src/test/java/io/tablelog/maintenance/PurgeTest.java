@@ -212,6 +212,18 @@ class PurgeTest extends WarehouseTest {
     assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isZero();
   }
 
+  @Test
+  void namesTheImportLocationOfADroppedTable() throws Exception {
+    importUsers();
+    catalog.dropTable("users");
+
+    assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).delays())
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .contains(lake.toString());
+  }
+
   private void compactAllFiles() {
     CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.ALL);
     assertThat(engine.createCompactor(users, options).runPass().commitCount()).isPositive();

@@ -3,17 +3,23 @@ package io.tablelog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client has the server's warehouse location, but in another store. */
 class OtherStoreTest extends ServerFixture {
@@ -22,6 +28,68 @@ class OtherStoreTest extends ServerFixture {
   void deniesItsCommit(boolean isCopy, boolean hasDiverged) throws IOException {
     TableServer server = startServer(configureServer());
     Table table = openClient(server).createTable(TABLE, DEFINITION);
+    ObjectStore other = createOtherStore(isCopy);
+    if (hasDiverged) {
+      appendBatch(
+          closeLater(configureClient().setObjectStore(other).build()).loadTable(TABLE), "copy", 1);
+    }
+    Table misconfigured =
+        closeLater(configureClient(server.getAddress()).setObjectStore(other).build())
+            .loadTable(TABLE);
+
+    assertThatThrownBy(() -> appendBatch(misconfigured, "loader", 1))
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageContaining("another store");
+    assertThat(appendBatch(table, "loader", 1)).isEqualTo(new Committed(2, false));
+  }
+
+  @Test
+  void deniesItsCleanup() throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    ObjectStore other = createOtherStore(/* isCopy= */ false);
+    Table otherTable =
+        closeLater(configureClient().setObjectStore(other).build()).createTable(TABLE, DEFINITION);
+    for (int batchNumber = 1; batchNumber <= 3; batchNumber++) {
+      appendBatch(table, "loader", batchNumber);
+      appendBatch(otherTable, "loader", batchNumber);
+    }
+    Catalog misconfigured =
+        closeLater(configureClient(server.getAddress()).setObjectStore(other).build());
+
+    assertThatThrownBy(
+            () ->
+                misconfigured.cleanupTable(
+                    TABLE, CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true)))
+        .hasMessageContaining("another store");
+
+    assertThat(openClient(server).loadTable(TABLE).getSnapshotAt(2).getRowCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksARestartedServerAgain(boolean hasMoved) throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    appendBatch(table, "loader", 1);
+    int port = HostAndPort.fromString(server.getAddress()).getPort();
+    server.close();
+    startServer(
+        configureServer()
+            .setPort(port)
+            .setObjectStore(hasMoved ? createOtherStore(/* isCopy= */ true) : store));
+
+    if (hasMoved) {
+      assertThatThrownBy(() -> appendBatch(table, "loader", 2))
+          .hasStackTraceContaining("another store");
+    } else {
+      appendBatch(table, "loader", 2);
+    }
+
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(hasMoved ? 1 : 2);
+  }
+
+  private ObjectStore createOtherStore(boolean isCopy) {
     MemoryObjectStore objects = new MemoryObjectStore(InstantSource.system());
     ObjectStore other =
         Reflection.newProxy(
@@ -35,17 +103,6 @@ class OtherStoreTest extends ServerFixture {
             .join();
       }
     }
-    if (hasDiverged) {
-      appendBatch(
-          closeLater(configureClient().setObjectStore(other).build()).loadTable(TABLE), "copy", 1);
-    }
-    Table misconfigured =
-        closeLater(configureClient(server.getAddress()).setObjectStore(other).build())
-            .loadTable(TABLE);
-
-    assertThatThrownBy(() -> appendBatch(misconfigured, "loader", 1))
-        .isInstanceOf(PermissionDeniedException.class)
-        .hasMessageContaining("another store");
-    assertThat(appendBatch(table, "loader", 1)).isEqualTo(new Committed(2, false));
+    return other;
   }
 }

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ final class DeletedValueSearch {
   /** The log object that last removed each imported file. */
   private final Map<String, Long> removalSequences = new TreeMap<>();
 
+  private final Set<String> importLocations = new TreeSet<>();
   private DroppedColumns droppedColumns = DroppedColumns.NONE;
   private long sequence;
 
@@ -100,6 +102,7 @@ final class DeletedValueSearch {
                     .forEach(lease -> addLease(header.getErasure().getErasableSequence(), lease)))
         .thenCompose(unused -> Futures.repeatStep(this::checkLastCandidate))
         .thenCompose(unused -> excludeRetainedImports())
+        .thenCompose(unused -> addImportLocations(header))
         .thenCompose(unused -> describeValues());
   }
 
@@ -333,8 +336,18 @@ final class DeletedValueSearch {
                         file -> removalSequences.remove(file.getPhysicalPath())));
   }
 
+  /** Adds those of {@code last}, and of the retained incarnations before it. */
+  private CompletableFuture<Void> addImportLocations(TableHeader last) {
+    importLocations.addAll(last.getImportLocationsList());
+    return new DroppedIncarnations(engine)
+        .findLastHeader(last)
+        .thenComposeAsync(
+            dropped -> dropped.map(this::addImportLocations).orElse(completedFuture(null)),
+            engine.getParts().getScheduler());
+  }
+
   private Optional<ErasureDelay> describeImportedFiles() {
-    if (header.getImportLocationsCount() == 0) {
+    if (importLocations.isEmpty()) {
       return Optional.empty();
     }
     String examples =
@@ -347,7 +360,7 @@ final class DeletedValueSearch {
         new ErasureDelay(
             ErasureDelay.Cause.IMPORTED_FILES,
             0,
-            "The files imported from %s may hold deleted rows, and are never changed. Once the purge is complete, delete those that no retained version lists%s"
-                .formatted(String.join(", ", header.getImportLocationsList()), examples)));
+            "The files imported from %s may hold deleted rows, and are never changed. Once the purge is complete, and unless another table uses them, delete those that no retained version lists%s"
+                .formatted(String.join(", ", importLocations), examples)));
   }
 }

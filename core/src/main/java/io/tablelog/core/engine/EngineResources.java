@@ -4,6 +4,7 @@ import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.StoreProbe;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.runtime.Scheduler;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** What the engines of one pool share. */
 record EngineResources(
@@ -14,8 +15,8 @@ record EngineResources(
     StoreProbe storeProbe,
     PlanQueue planQueue,
     PlanQueue scanQueue,
-    StateMemory stateMemory) {
-
+    StateMemory stateMemory,
+    long instanceId) {
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
 
@@ -30,6 +31,7 @@ record EngineResources(
         new StoreProbe(),
         PlanQueue.createForReads(scheduler),
         PlanQueue.createForScans(scheduler),
-        stateMemory);
+        stateMemory,
+        ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.core.engine;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
 import io.tablelog.core.commit.HistoryChecker;
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
@@ -20,6 +21,7 @@ import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.message.StoreCheck;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -128,6 +130,33 @@ public final class TableEngine implements TableBackend {
 
   @Override
   public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
+    if (!request.hasStoreCheck()) {
+      return decideCommit(request, context);
+    }
+    return lacksCheckedKey(request.getStoreCheck())
+        .thenCompose(
+            lacksKey ->
+                lacksKey
+                    ? CompletableFuture.completedFuture(
+                        CommitResponse.newBuilder().setLacksCheckedKey(true).build())
+                    : decideCommit(request.toBuilder().clearStoreCheck().build(), context))
+        .thenApply(
+            response -> response.toBuilder().setServerInstanceId(resources.instanceId()).build());
+  }
+
+  /** A storage error, such as a role that may not read data files, is no evidence. */
+  private CompletableFuture<Boolean> lacksCheckedKey(StoreCheck check) {
+    return check.getVerifiedInstanceId() == resources.instanceId()
+            || Upload.parseKey(check.getKey()).isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : store
+            .headObject(check.getKey())
+            .thenApply(Optional::isEmpty)
+            .exceptionally(failure -> false);
+  }
+
+  private CompletableFuture<CommitResponse> decideCommit(
       CommitRequest request, RequestContext context) {
     return serveRequest(() -> enqueueCommit(request, context))
         .thenApply(
