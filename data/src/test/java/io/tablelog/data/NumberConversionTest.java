@@ -165,4 +165,46 @@ class NumberConversionTest extends WarehouseTest {
     engine.deleteRows(table, exactCondition).commitWithoutBatchId();
     assertThat(readTable()).containsExactly("2026-01-01");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          zip = (SELECT z FROM $file) | zip = (SELECT z::VARCHAR FROM $file)
+          zip = (SELECT z FROM $file) + 0 | zip = trim(' 1234')
+          zip = 1_234 | zip IN ('1234', NULL)
+          (zip, 1) IN ((1234, 1)) | (zip, 1) IN (('1234', 1))
+          (price, 1) = ('1.255', 1) | (price, 1) = ('1.25', 1)
+          day = (SELECT d FROM $file) | day = (SELECT midnight FROM $file)
+          price = (SELECT p FROM $file) | price = (SELECT padded FROM $file)
+          (SELECT p FROM $file) <> price | price IN (SELECT padded::DOUBLE FROM $file)
+          id IN (SELECT i FROM $file) | id IN (SELECT i::BIGINT FROM $file)
+          id = (SELECT i FROM $file) | zip = '1234' AND id NOT IN (SELECT z::DOUBLE FROM $file)
+          id <= (SELECT i FROM $file) | price < (SELECT avg(p::DOUBLE) FROM $file)
+          seen = '2025-01-01 10:00:00+02' | seen = '2025-01-01 08:00:00Z'
+          """)
+  void refusesImplicitCastThatChangesKeyOrColumn(String lossyCondition, String exactCondition)
+      throws IOException {
+    Table table =
+        createTable("id bigint, zip string, day date, price decimal(9, 2), seen timestamp_ntz");
+    appendFile(
+        table,
+        writeFile(
+            "rows.csv",
+            """
+            id,zip,day,price,seen
+            9007199254740992,1234,2025-01-01,1.25,2025-01-01T08:00:00
+            9007199254740993,01234,2025-01-02,1.26,2025-01-01T10:00:00
+            """));
+    String keys =
+        "z,d,midnight,p,padded,i\n1234,2025-01-02T10:00:00Z,2025-01-01T00:00:00Z,1.2550,1.2500,9007199254740992.0\n";
+    String file = quoteText(writeFile("keys.csv", keys).toString());
+    assertThatThrownBy(
+            engine.deleteRows(table, lossyCondition.replace("$file", file))::commitWithoutBatchId)
+        .hasMessageContaining("is compared with");
+    engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
+    assertThat(queryRows("SELECT zip FROM t")).containsExactly(List.of("01234"));
+  }
 }
