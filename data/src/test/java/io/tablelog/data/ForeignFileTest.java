@@ -10,6 +10,7 @@ import com.google.common.io.Resources;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -475,5 +476,24 @@ class ForeignFileTest extends WarehouseTest {
                 .addToKey_value_metadata(new KeyValue(WriterProfile.TABLELOG_PROPERTY)));
     importLake(createInferredTable());
     assertThat(readTable()).containsExactly("1");
+  }
+
+  /** An earlier release accepted such a file if the column had no statistics. */
+  @Test
+  void readsPartitionValueOfCommittedFileWhoseStoredColumnDiffers() throws Exception {
+    Table table = createTable("id int, part int", "part");
+    Path path = writeParquet("lake/part=1/0.parquet", "SELECT 5 AS id, 2 AS part");
+    DataFile file =
+        DataFile.builder()
+            .setPath(path.toString())
+            .setRowCount(1)
+            .setByteCount(Files.size(path))
+            .setHasFieldIds(false)
+            .addPartitionValue(2, Value.ofLong(1))
+            .build();
+    table.importFiles(path.getParent().toString(), List.of(file));
+    assertThat(readTable()).containsExactly("5|1");
+    engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+    assertThat(readTable()).containsExactly("5|1");
   }
 }

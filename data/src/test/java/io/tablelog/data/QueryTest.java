@@ -10,6 +10,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
@@ -358,5 +359,14 @@ class QueryTest extends WarehouseTest {
           .map(QueryResult.Scan::tableName)
           .containsExactly(expectedNames.split(" "));
     }
+  }
+
+  @Test
+  void refusesTwoTablesWhoseNamesDifferOnlyInLetterCase() {
+    appendRows(createTable("id int"), List.of(1));
+    appendRows(catalog.createTable("T", TableDefinition.parseText("id int")), List.of(2));
+    assertThatThrownBy(() -> queryRows("FROM t UNION ALL FROM \"T\""))
+        .hasMessageContaining("letter case");
+    assertThat(queryRows("FROM T UNION FROM T")).containsExactly(List.of(2));
   }
 }

@@ -6,6 +6,7 @@ import static io.tablelog.data.engine.Sql.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import io.tablelog.client.ExternalStores;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
@@ -204,10 +205,15 @@ public final class LocalFiles implements AutoCloseable {
       // DuckDB pushes the cast of a struct member through a secure view, below the anti-join.
       stored = stored.map("__internal_barrier(%s)"::formatted);
     }
-    if (stored.isPresent() || partitionIndex < 0) {
+    if (partitionIndex < 0
+        || (stored.isPresent()
+            && files.stream()
+                .noneMatch(file -> ExternalStores.isAbsolute(file.getPhysicalPath())))) {
       return stored.orElse(Sql.formatNull(field.type()));
     }
-    // An imported file may have its partition values only in its path, and so in the log.
+    // An imported file may have its partition values only in its path, and so in the log. Like
+    // every other reader, this prefers them to a stored column, which an earlier release may not
+    // have checked.
     return selectByFile(
         files,
         file -> {

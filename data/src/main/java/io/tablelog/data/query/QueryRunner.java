@@ -1,5 +1,7 @@
 package io.tablelog.data.query;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -16,12 +18,15 @@ import io.tablelog.data.file.ScanScope;
 import io.tablelog.data.sql.SelectStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Runs a SELECT statement over views of the files that the log says may match. */
 public final class QueryRunner {
   private final boolean isolatesDeletedRows;
+  private final Map<String, String> viewNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private boolean hasDeletedRows;
 
   private QueryRunner(boolean isolatesDeletedRows) {
@@ -85,6 +90,12 @@ public final class QueryRunner {
 
   private QueryResult.Scan createView(
       Session session, SelectStatement statement, Table table, Snapshot snapshot) {
+    String otherName = viewNames.put(table.getName(), table.getName());
+    checkArgument(
+        otherName == null,
+        "One query cannot read the tables %s and %s, because SQL ignores the letter case of names",
+        otherName,
+        table.getName());
     TableDefinition definition = snapshot.getDefinition();
     Schema schema = definition.getSchema();
     Predicate predicate = statement.derivePredicate(table.getName(), schema);
