@@ -11,6 +11,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.Exports;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import java.util.List;
@@ -38,11 +39,12 @@ record ExportErasure(CleanupContext context, long version, CommitRequest conditi
    */
   static CompletableFuture<TableState> revokeExpiredExports(
       CleanupContext context, TableState head, RetentionPolicy policy) {
-    if (!context.options().erasesNow() || listLeases(head).isEmpty()) {
+    if (!context.options().erasesNow()
+        || head.getLeases().values().stream().noneMatch(lease -> isRevocable(lease, head))) {
       return completedFuture(head);
     }
     List<Lease> otherLeases =
-        head.getLeases().values().stream().filter(lease -> !protectsExports(lease)).toList();
+        head.getLeases().values().stream().filter(lease -> !isRevocable(lease, head)).toList();
     return policy
         .findRetention(head, otherLeases)
         .thenApply(decision -> decision.orElse(head.getHeader().getRetention()))
@@ -102,8 +104,8 @@ record ExportErasure(CleanupContext context, long version, CommitRequest conditi
   }
 
   private List<LogRecord.Builder> listClosures(TableState head) {
-    return listLeases(head).stream()
-        .filter(lease -> mayProtectErasedVersion(lease, head))
+    return head.getLeases().values().stream()
+        .filter(lease -> isRevocable(lease, head) && mayProtectErasedVersion(lease, head))
         .map(
             lease ->
                 LogRecord.newBuilder()
@@ -138,6 +140,12 @@ record ExportErasure(CleanupContext context, long version, CommitRequest conditi
 
   private static List<Lease> listLeases(TableState head) {
     return head.getLeases().values().stream().filter(ExportErasure::protectsExports).toList();
+  }
+
+  /** Includes the leases from before an upgrade, whose uploads have no known numbering. */
+  private static boolean isRevocable(Lease lease, TableState head) {
+    return protectsExports(lease)
+        || (head.getHeader().hasErasure() && LeaseHolders.isUntypedExportLease(lease));
   }
 
   static boolean protectsExports(Lease lease) {

@@ -54,9 +54,7 @@ final class LeaseExpiry {
     return switch (LeaseHolders.getHolder(lease).getKind()) {
       case CHECKPOINT, EXPORT -> timeout;
       default ->
-          !lease.hasHolder() && lease.getOwner().startsWith(LeaseHolders.EXPORT_OWNER)
-              ? timeout
-              : HeldLease.computeExpiryAge(timeout);
+          LeaseHolders.isUntypedExportLease(lease) ? timeout : HeldLease.computeExpiryAge(timeout);
     };
   }
 

@@ -41,6 +41,12 @@ public final class LeaseHolders {
     return lease.hasHolder() ? lease.getHolder() : parseOwner(lease.getOwner());
   }
 
+  /** Returns whether a server opened {@code lease} for an export in format version 1. */
+  public static boolean isUntypedExportLease(Lease lease) {
+    return !lease.hasHolder()
+        && OWNER_SUFFIX.matcher(lease.getOwner()).replaceFirst("").equals(EXPORT_OWNER);
+  }
+
   /**
    * Returns the record that opens {@code lease} for {@code holder} in a table of {@code format}.
    */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.message.Capabilities;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.storage.StorageException;
@@ -90,5 +91,19 @@ final class LocalExportTest extends CatalogFixture {
   void needsTheUpgradeForIcebergFormat3() {
     assertThatThrownBy(() -> startLoad(server, TABLE, 3).join())
         .hasMessageContaining("tablelog upgrade");
+  }
+
+  @Test
+  void closesItsLeasesForAnImmediateErasureAfterTheUpgrade() {
+    loadTable(server);
+    assertThat(table.upgradeFormat()).isTrue();
+    removeFiles(Predicates.alwaysTrue());
+    long version = appendFiles(1, 2, 1);
+    advanceClock(Duration.ofMinutes(1));
+
+    assertThat(table.runCleanup(CLEANUP.withErasesNow(true)).oldestRetainedVersion())
+        .isEqualTo(version);
+
+    assertThat(planFiles(loadTable(server).newScan())).isEqualTo(listExpectedFiles());
   }
 }
