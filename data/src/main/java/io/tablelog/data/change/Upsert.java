@@ -69,7 +69,7 @@ final class Upsert extends LocalStatement implements Source {
     for (Field key : keyFields) {
       checkArgument(!key.type().isNested(), "Key column '%s' has a nested type", key.name());
     }
-    InputRows input = new InputRows(session, definition, source);
+    InputRows input = new InputRows(session, definition, source, /* allowsOmissions= */ true);
     Set<Field> presentFields = input.getPresentFields();
     for (Field key : keyFields) {
       checkArgument(presentFields.contains(key), "The input lacks key column '%s'", key.name());
@@ -203,13 +203,30 @@ final class Upsert extends LocalStatement implements Source {
 
   @Override
   public RowEngine.InsertEvaluator createInsertEvaluator() {
+    Optional<Field> required = keptFields.stream().filter(field -> !field.nullable()).findFirst();
     return (sourceRow, output) -> {
+      if (required.isPresent()) {
+        throw new IllegalArgumentException(
+            "Cannot insert the row with the key %s: required column '%s' is missing"
+                .formatted(decodeKey(sourceRow), required.get().name()));
+      }
       appendSourceValues(sourceRow, output);
       for (int index : keptIndexes) {
         output.getColumn(index).appendNull();
       }
       return true;
     };
+  }
+
+  private List<@Nullable Object> decodeKey(byte[] sourceRow) {
+    ByteBuffer values = ByteBuffer.wrap(sourceRow);
+    List<@Nullable Object> key = new ArrayList<>();
+    for (Field field : keyFields) {
+      ColumnVector value = ColumnVector.createVector(field.type());
+      RowCodec.decodeValue(values, value);
+      key.add(value.getObject(0));
+    }
+    return key;
   }
 
   private void appendSourceValues(byte[] sourceRow, RowBatch output) {

@@ -45,21 +45,27 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
   }
 
   @Override
-  public Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink) {
+  public Columns readRows(
+      int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
     return TextFiles.readText(
-        path, options.encoding(), text -> readRecords(text, threadCount, sink));
+        path, options.encoding(), text -> readRecords(text, threadCount, allowsOmissions, sink));
   }
 
   private Columns readRecords(
-      BufferedReader text, int threadCount, Consumer<@Nullable Object[]> sink) throws IOException {
+      BufferedReader text,
+      int threadCount,
+      boolean allowsOmissions,
+      Consumer<@Nullable Object[]> sink)
+      throws IOException {
     FieldIndex columns = new FieldIndex(schema.getFields());
     CsvHeader header = CsvHeader.readHeader(text, name -> columns.findIndex(name) != null, options);
     int[] indexes = matchColumns(header, columns);
-    Columns present = columns.requireColumns(indexes);
+    Columns present = columns.requireColumns(indexes, allowsOmissions);
     TextParser fields = new TextParser(options, chooseNumberSyntax(header));
     RowConverter converter =
         new RowConverter(
             schema,
+            allowsOmissions,
             (type, field) -> fields.parseText(type, (String) field),
             new JsonValues(options));
     QuoteAmbiguity quotes = new QuoteAmbiguity(header);
@@ -83,7 +89,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
             schema.getFields().size(),
             record -> {
               @Nullable Object[] row = arrangeFields(record, header, indexes);
-              converter.convertRow(row);
+              converter.convertRow(row, indexes);
               return row;
             })
         .transferRows(threadCount, sink);

@@ -64,14 +64,17 @@ public final class FieldIndex {
     return result;
   }
 
-  /** Returns the columns at {@code indexes}, which must include each that is not nullable. */
+  /**
+   * Returns the columns at {@code indexes}, which must include each that is not nullable, unless
+   * {@code allowsOmissions} is set.
+   */
   @CanIgnoreReturnValue
-  public Input.Columns requireColumns(int[] indexes) {
+  public Input.Columns requireColumns(int[] indexes, boolean allowsOmissions) {
     Input.Columns columns =
         new Input.Columns(Arrays.stream(indexes).mapToObj(fields::get).toList());
     for (Field field : fields) {
       checkArgument(
-          field.nullable() || columns.present().contains(field),
+          allowsOmissions || field.nullable() || columns.present().contains(field),
           "required column '%s' is missing",
           field.name());
     }

@@ -34,9 +34,11 @@ public sealed interface Input {
      * is a {@code Map}, and a struct is the {@code List} of its members.
      *
      * @param threadCount the limit on the threads that convert text
+     * @param allowsOmissions whether a column or member that is not nullable may be absent, and so
+     *     null
      * @throws IllegalArgumentException with the name, row and column of the first invalid value
      */
-    Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink);
+    Columns readRows(int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink);
   }
 
   /**

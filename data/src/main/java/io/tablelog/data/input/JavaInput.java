@@ -25,12 +25,13 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
   }
 
   @Override
-  public Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink) {
+  public Columns readRows(
+      int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
     try {
       FieldIndex columns = new FieldIndex(schema.getFields());
       int[] indexes = columns.getIndexes(columnNames);
-      Columns present = columns.requireColumns(indexes);
-      RowConverter converter = new RowConverter(schema, JavaInput::convertScalar);
+      Columns present = columns.requireColumns(indexes, allowsOmissions);
+      RowConverter converter = new RowConverter(schema, allowsOmissions, JavaInput::convertScalar);
       long rowNumber = 0;
       for (List<?> row : rows) {
         rowNumber++;
@@ -42,7 +43,7 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
             indexes.length);
         @Nullable Object[] values = columns.arrangeValues(indexes, row);
         try {
-          converter.convertRow(values);
+          converter.convertRow(values, indexes);
         } catch (InvalidValueException e) {
           throw e.addLocation("row " + rowNumber);
         }

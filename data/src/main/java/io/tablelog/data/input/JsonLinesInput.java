@@ -36,15 +36,19 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
   }
 
   @Override
-  public Columns readRows(int threadCount, Consumer<@Nullable Object[]> sink) {
+  public Columns readRows(
+      int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
     return TextFiles.readText(
-        path, options.encoding(), text -> readObjects(text, threadCount, sink));
+        path, options.encoding(), text -> readObjects(text, threadCount, allowsOmissions, sink));
   }
 
   private Columns readObjects(
-      BufferedReader text, int threadCount, Consumer<@Nullable Object[]> sink) {
+      BufferedReader text,
+      int threadCount,
+      boolean allowsOmissions,
+      Consumer<@Nullable Object[]> sink) {
     FieldIndex columns = new FieldIndex(schema.getFields());
-    RowConverter converter = new RowConverter(schema, new JsonValues(options));
+    RowConverter converter = new RowConverter(schema, allowsOmissions, new JsonValues(options));
     Iterator<Line> lines =
         Streams.mapWithIndex(
                 text.lines(), (line, index) -> new Line(requireNonNull(line), index + 1))
@@ -79,7 +83,7 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
     }
     int[] indexes = columns.getIndexes(members.keySet());
     @Nullable Object[] values = columns.arrangeValues(indexes, members.values());
-    converter.convertRow(values);
+    converter.convertRow(values, indexes);
     return new ParsedRow(values, indexes);
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowConverter {
   private final List<Field> columns;
+  private final boolean allowsOmissions;
   private final ScalarConverter columnScalars;
   private final ScalarConverter nestedScalars;
   private final Map<Integer, FieldIndex> membersByStructId = new HashMap<>();
@@ -37,12 +38,17 @@ final class RowConverter {
     @Nullable Object convertScalar(Type type, Object value);
   }
 
-  RowConverter(Schema schema, ScalarConverter scalars) {
-    this(schema, scalars, scalars);
+  RowConverter(Schema schema, boolean allowsOmissions, ScalarConverter scalars) {
+    this(schema, allowsOmissions, scalars, scalars);
   }
 
-  RowConverter(Schema schema, ScalarConverter columnScalars, ScalarConverter nestedScalars) {
+  RowConverter(
+      Schema schema,
+      boolean allowsOmissions,
+      ScalarConverter columnScalars,
+      ScalarConverter nestedScalars) {
     this.columns = schema.getFields();
+    this.allowsOmissions = allowsOmissions;
     this.columnScalars = columnScalars;
     this.nestedScalars = nestedScalars;
     for (Field field : schema.getFieldsById().values()) {
@@ -55,8 +61,8 @@ final class RowConverter {
   /**
    * Replaces each value of {@code row} with the form that {@link Input.Rows#readRows} describes.
    */
-  void convertRow(@Nullable Object[] row) {
-    convertValues(columns, row, columnScalars);
+  void convertRow(@Nullable Object[] row, int[] namedIndexes) {
+    convertValues(columns, row, namedIndexes, columnScalars);
   }
 
   /** Returns the struct members of the rows that have been converted. */
@@ -65,8 +71,10 @@ final class RowConverter {
   }
 
   private void convertValues(
-      List<Field> fields, @Nullable Object[] values, ScalarConverter scalars) {
-    for (int index = 0; index < values.length; index++) {
+      List<Field> fields, @Nullable Object[] values, int[] namedIndexes, ScalarConverter scalars) {
+    int valueCount = allowsOmissions ? namedIndexes.length : values.length;
+    for (int position = 0; position < valueCount; position++) {
+      int index = allowsOmissions ? namedIndexes[position] : position;
       values[index] = convertValue(fields.get(index), values[index], scalars);
     }
   }
@@ -106,7 +114,7 @@ final class RowConverter {
       int[] indexes = index.getIndexes(members.keySet());
       memberUsage.recordStruct(struct, indexes);
       @Nullable Object[] values = index.arrangeValues(indexes, members.values());
-      convertValues(struct.fields(), values, nestedScalars);
+      convertValues(struct.fields(), values, indexes, nestedScalars);
       return Arrays.asList(values);
     }
     throw InvalidValueException.createMismatch(

@@ -153,6 +153,7 @@ public final class AppendJob extends TableJob {
         var unused =
             input.readRows(
                 database.getThreadCount(),
+                /* allowsOmissions= */ false,
                 row -> {
                   writer.writeRow(row);
                   WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());

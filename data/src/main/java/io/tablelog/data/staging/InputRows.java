@@ -26,6 +26,7 @@ import java.util.function.Function;
 public final class InputRows {
   private final Session session;
   private final Schema schema;
+  private final boolean allowsOmissions;
   private final StagingTable staged;
   private final List<Part> parts = new ArrayList<>();
   private final Map<ParquetLayout, List<Path>> parquetPaths = new LinkedHashMap<>();
@@ -38,6 +39,15 @@ public final class InputRows {
    * @throws IllegalArgumentException if the input is invalid or exceeds a limit
    */
   public InputRows(Session session, TableDefinition definition, RowSource source) {
+    this(session, definition, source, /* allowsOmissions= */ false);
+  }
+
+  /**
+   * With {@code allowsOmissions}, a column or member that is not nullable is null if it is absent.
+   */
+  public InputRows(
+      Session session, TableDefinition definition, RowSource source, boolean allowsOmissions) {
+    this.allowsOmissions = allowsOmissions;
     this.schema = definition.getSchema();
     WriteLimits.checkFieldCount(schema);
     this.session = session;
@@ -53,7 +63,7 @@ public final class InputRows {
 
   private Part stageRows(Input.Rows rows) {
     long offset = staged.getRowCount();
-    Input.Columns columns = staged.appendRows(rows);
+    Input.Columns columns = staged.appendRows(rows, allowsOmissions);
     return new Part(
         rows.getName(),
         columns,
@@ -62,7 +72,7 @@ public final class InputRows {
   }
 
   private Part addParquet(Path path) {
-    ParquetLayout layout = ParquetLayout.describeFile(session, schema, path);
+    ParquetLayout layout = ParquetLayout.describeFile(session, schema, path, allowsOmissions);
     parquetPaths.computeIfAbsent(layout, unused -> new ArrayList<>()).add(path);
     return new Part(path.toString(), layout.describeColumns(), layout.selectRows(List.of(path)));
   }

@@ -25,9 +25,11 @@ final class ParquetConverter {
   private static final ValueType ABSENT_MEMBER = new ValueType("INTEGER", Map.of());
 
   private final String rowNumber;
+  private final boolean allowsOmissions;
 
   /** {@code rowNumber} is the expression that error messages give as the row. */
-  ParquetConverter(String rowNumber) {
+  ParquetConverter(String rowNumber, boolean allowsOmissions) {
+    this.allowsOmissions = allowsOmissions;
 
     this.rowNumber = rowNumber;
   }
@@ -98,6 +100,9 @@ final class ParquetConverter {
             struct.fields(),
             member -> {
               String name = sourceNames.get(member);
+              if (name == null && allowsOmissions) {
+                return Sql.formatNull(member.type());
+              }
               return name == null
                   ? convertChild("CAST(NULL AS INTEGER)", ABSENT_MEMBER, member, path)
                   : convertChild(

@@ -22,13 +22,14 @@ import java.util.Map;
 import java.util.Set;
 
 /** The columns of a Parquet input file. Files with equal layouts share one scan. */
-record ParquetLayout(Schema schema, Map<Field, Column> columns) {
+record ParquetLayout(Schema schema, Map<Field, Column> columns, boolean allowsOmissions) {
   static final String ROW_NUMBER = "__tablelog_row";
 
   record Column(String expression, ValueType type) {}
 
   /** Checks the file, and matches its columns with those of {@code schema}. */
-  static ParquetLayout describeFile(Session session, Schema schema, Path path) {
+  static ParquetLayout describeFile(
+      Session session, Schema schema, Path path, boolean allowsOmissions) {
     // The footer's reader names a file that is not Parquet more clearly than DuckDB does.
     ParquetFooter footer = ParquetFooter.readFile(path);
     try {
@@ -37,7 +38,7 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns) {
       Map<String, String> types = session.describeQuery(formatScan(List.of(path)));
       FieldIndex fields = new FieldIndex(schema.getFields());
       int[] indexes = fields.getIndexes(types.keySet());
-      fields.requireColumns(indexes);
+      fields.requireColumns(indexes, allowsOmissions);
       Map<Field, Column> columns = new HashMap<>();
       for (String type : types.values()) {
         int position = columns.size();
@@ -47,7 +48,7 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns) {
                 Sql.formatParquetColumn(position, misleadingIndexes),
                 ValueType.parseName(session, type)));
       }
-      ParquetLayout layout = new ParquetLayout(schema, columns);
+      ParquetLayout layout = new ParquetLayout(schema, columns, allowsOmissions);
       // This refuses an unknown member of a struct while the file's name is at hand.
       var unused = layout.selectRows(List.of(path), false);
       return layout;
@@ -94,7 +95,8 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns) {
   }
 
   private String selectRows(List<Path> paths, boolean numbered) {
-    ParquetConverter converter = new ParquetConverter(numbered ? ROW_NUMBER : "'?'");
+    ParquetConverter converter =
+        new ParquetConverter(numbered ? ROW_NUMBER : "'?'", allowsOmissions);
     String rows =
         "%s AS f(%s)".formatted(formatScan(paths), Sql.formatPositionalNames(columns.size()));
     return "SELECT %s FROM (SELECT *%s %s)"

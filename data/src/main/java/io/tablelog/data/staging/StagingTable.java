@@ -50,11 +50,11 @@ final class StagingTable {
                     field -> quoteName(field.name()) + " " + Sql.formatType(field.type()))));
   }
 
-  Input.Columns appendRows(Input.Rows input) {
+  Input.Columns appendRows(Input.Rows input, boolean allowsOmissions) {
     int threadCount =
         Integer.parseInt(session.queryTexts("SELECT current_setting('threads')").get(0));
     try (DuckDBAppender appender = session.createAppender(NAME)) {
-      return input.readRows(threadCount, row -> appendRow(appender, row));
+      return input.readRows(threadCount, allowsOmissions, row -> appendRow(appender, row));
     } catch (SQLException e) {
       throw Session.translateError(e);
     }

@@ -32,7 +32,7 @@ public final class SubqueryFiles {
     String create = "CREATE TEMP TABLE " + quoteName(tableName) + " AS ";
     if (RowSource.openWithoutSchema(Path.of(name)) instanceof Input.Rows rows) {
       StagingTable text = new StagingTable(session, rows.schema());
-      var unused = text.appendRows(rows);
+      var unused = text.appendRows(rows, /* allowsOmissions= */ false);
       String columns =
           Sql.joinItems(rows.schema().getFields(), field -> convertColumn(session, text, field));
       session.executeSql(create + "SELECT " + columns + " " + text.selectRows());
