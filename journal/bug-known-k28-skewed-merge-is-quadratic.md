@@ -4,4 +4,4 @@
 - **Symptom:** An insert-only merge of 200,000 rows with one key, into as many, did not finish.
 - **Cause:** The join evaluated the `ON` condition for every pair.
 - **Fix:** If only equalities relate the two rows, `RepeatedKeys` reuses a key's matches for the later rows of a file. Other conditions are still evaluated for every pair with an equal key, and so are target rows that match nothing before the first that does.
-- **Test:** `RowChangeTest.comparesARepeatedKeyOnceForEachRow`, and the planner's `SerialEquivalenceTest`.
+- **Test:** `RowChangeTest.comparesARepeatedKeyOnceForEachRow`, whose last assertion shows the open case, and the planner's `SerialEquivalenceTest`.

@@ -8,4 +8,4 @@ Model-made directed tests of 9b1592aa found it.
 
 **Fix.** The warning advises restoring the import's version, or appending the files. The rule stays: it is part of the replayed state, and compacted copies of the rows can return through another restore.
 
-**Test.** `RowCommandsTest.advisesRestoreForUndoneImport`.
+**Test.** `RowCommandsTest.advisesRestoreForUndoneImport`, in which the repeated import is an expected failure.

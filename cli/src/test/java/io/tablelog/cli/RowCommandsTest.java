@@ -3,6 +3,7 @@ package io.tablelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,7 +163,7 @@ class RowCommandsTest {
   }
 
   @Test
-  void advisesRestoreForUndoneImport() throws IOException {
+  void advisesRestoreForUndoneImport() throws Exception {
     Path lake = Files.createDirectory(directory.resolve("lake"));
     Files.copy(
         Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
@@ -173,6 +174,12 @@ class RowCommandsTest {
     assertThat(runner.runCommand("import", "u", lake.toString()).errorOutput())
         .contains("restore version 2")
         .doesNotContain("--batch");
+    CommandRunner.Result repeated =
+        runner.runCommand("import", "u", lake.toString(), "--writer-id=again", "--batch=1");
+    assertThat(repeated.exitCode()).isIn(0, 3);
+    KnownBugs.expectFailure(
+        "operator-undone-import-cannot-be-repeated",
+        () -> assertThat(repeated.exitCode()).isZero());
     runner.runText("restore", "u", "--version=2");
     assertThat(runner.runJson("query", "FROM u")).hasSize(1);
   }

@@ -487,7 +487,7 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
-  void comparesARepeatedKeyOnceForEachRow() {
+  void comparesARepeatedKeyOnceForEachRow() throws Exception {
     spark
         .udf()
         .register(
@@ -504,6 +504,12 @@ class RowChangeTest extends SparkFixture {
     assertThat(queryRows("SELECT id, v, count(*) FROM t GROUP BY ALL"))
         .containsExactlyInAnyOrder("0,old,200", "1,old,200", "2,new,200");
     assertThat(NEXT_KEY).hasValueLessThan(4000);
+
+    runSql(
+        "MERGE INTO t USING (SELECT id % 3 id, 'new' v FROM range(150)) s ON t.id = s.id AND count_call(t.id + s.id) >= 0 WHEN NOT MATCHED THEN INSERT *");
+    assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("600");
+    KnownBugs.expectFailure(
+        "known-k28-skewed-merge-is-quadratic", () -> assertThat(NEXT_KEY).hasValueLessThan(8000));
   }
 
   @ParameterizedTest
