@@ -216,6 +216,7 @@ class PurgeTest extends WarehouseTest {
   void namesTheImportLocationOfADroppedTable() throws Exception {
     importUsers();
     catalog.dropTable("users");
+    catalog = openCatalog(Catalog.builder().setObjectStore(catalog.getObjectStore()), clock);
 
     assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).delays())
         .singleElement()

@@ -214,9 +214,7 @@ public final class StateTransition {
     if (change.getRemoved().getFileCount() > 0) {
       markErasable();
     }
-    if (change.getKind() == DataChange.Kind.IMPORT) {
-      header.addImportLocations(change.getImportLocation());
-    } else if (change.getKind() == DataChange.Kind.RESTORE
+    if (change.getKind() == DataChange.Kind.RESTORE
         && !header.getRestoreSequencesList().contains(sequence)) {
       header.addRestoreSequences(sequence);
     }

@@ -2,6 +2,7 @@ package io.tablelog.core.state;
 
 import io.tablelog.core.batch.BatchRuns;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.TableHeader;
@@ -38,6 +39,9 @@ public record TableVersion(TableHeader header, FileIndex files) {
         addToTotals(header, entry.getData().getAdded(), 1);
         addToTotals(header, entry.getData().getRemoved(), -1);
         header.setNextRowId(header.getNextRowId() + entry.getData().getAssignedRowIdCount());
+        if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
+          header.addImportLocations(entry.getData().getImportLocation());
+        }
       }
       case CREATE ->
           header
