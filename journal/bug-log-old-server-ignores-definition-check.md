@@ -1,6 +1,6 @@
 # A released server ignored the definition check
 
-Still open for an `alter` that drops no field and lands while the request is in flight. The table is then as if the write had come first, so no value is lost.
+Still open for an `alter` that lands while the request is in flight, if it drops no field or is not the first since a transaction's read version. The table is then as if the write had come first, so no value is lost.
 A released server has no rule by which such an `alter` refuses a plain write, and refusing all of its commits would end the documented rollback.
 
 - **Found by** a model tester.

@@ -399,7 +399,11 @@ public final class AsyncTable {
       return commitSet.apply(FileSets.createInline(files));
     }
     return Futures.recoverFailure(
-        stageAndCommit(files, operation, commitSet, 1),
+        stageAndCommit(files, operation, commitSet, 1)
+            .exceptionally(
+                failure -> {
+                  throw Failures.translatePreparationFailure(failure);
+                }),
         TableDroppedException.class,
         // Nothing can be staged or land after the drop, but the batch may be a duplicate.
         dropped -> commitSet.apply(FileSets.createInline(FileList.of(files.subList(0, 1)))));

@@ -23,6 +23,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
@@ -51,6 +52,11 @@ public final class AsyncTransaction {
 
   /** Its lock also guards the fields below, so no read is recorded while a request is built. */
   private final PendingCommit commit;
+
+  /** The schemas of earlier read versions, with which files may have been written. */
+  private final Set<Schema> earlierSchemas = new LinkedHashSet<>();
+
+  private volatile boolean hasReturnedAllocator;
 
   private final Set<BoundPredicate> reads = new LinkedHashSet<>();
   private final Set<BoundPredicate> compactionScans = new LinkedHashSet<>();
@@ -148,6 +154,7 @@ public final class AsyncTransaction {
   }
 
   public FileAllocator getFileAllocator() {
+    hasReturnedAllocator = true;
     return commit.getFileAllocator();
   }
 
@@ -421,6 +428,7 @@ public final class AsyncTransaction {
         checks.add(definitionCheck);
       } else if (isWrite && commit.hasAddedFiles()) {
         checks.add(DefinitionCheck.rejectReplacedFields(snapshot.getDefinition().getSchema()));
+        earlierSchemas.forEach(schema -> checks.add(DefinitionCheck.rejectReplacedFields(schema)));
       }
       if (!redundantChanges.isEmpty()) {
         checks.add(DefinitionChecks.requireNoEffect(redundantChanges));
@@ -566,6 +574,9 @@ public final class AsyncTransaction {
       checkState(
           snapshot.getVersion() == readVersion && reads.size() == readCount,
           "The transaction was used while advance() was running");
+      if (hasReturnedAllocator || commit.hasAddedFiles()) {
+        earlierSchemas.add(snapshot.getDefinition().getSchema());
+      }
       snapshot = head;
     }
   }

@@ -89,6 +89,11 @@ record DefinitionCondition(
     boolean isBlind =
         request.getReadPredicatesCount() == 0
             && request.getRecord().getEntry().getData().getRemoved().getFileCount() == 0;
+    if (!isBlind && head.getDefinitionVersion() > request.getReadVersion()) {
+      // The server would take a field that was added since the read version for a dropped one.
+      return sendConditionally(request, request.toBuilder(), head.getDefinitionVersion());
+    }
+
     CommitRequest.Builder copy =
         request.toBuilder()
             .addReadPredicates(new BoundPredicate.And(terms).toProto())

@@ -24,6 +24,22 @@ record StorageCalls(Scheduler scheduler, Duration timeout) {
     return startCall(operation, scheduler.getCommitCallbackExecutor());
   }
 
+  /** Like {@link #callForCommit}, for a single request, which is abandoned at the timeout. */
+  <T> CompletableFuture<T> callWithDeadline(Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> result = callForCommit(request).copy();
+    Runnable failCall =
+        () ->
+            result.completeExceptionally(
+                new StorageException(
+                    "Storage did not answer within the request timeout of %d ms"
+                        .formatted(timeout.toMillis()),
+                    true));
+    Scheduler.Cancellable timer =
+        scheduler.scheduleTask(
+            timeout, () -> scheduler.getCommitCallbackExecutor().execute(failCall));
+    return result.whenComplete((value, failure) -> timer.cancelTask());
+  }
+
   private <T> CompletableFuture<T> startCall(
       Supplier<CompletableFuture<T>> operation, Executor callbackExecutor) {
     CompletableFuture<T> result = runAttempt(operation, scheduler.getNanoTime());

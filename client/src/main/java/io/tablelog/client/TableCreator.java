@@ -138,7 +138,7 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
   private CompletableFuture<ReadResponse> checkLocation(ReadResponse head) {
     ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
     return Failures.callTranslated(
-            () -> catalog.createStorageCalls().callForCommit(() -> store.listObjects("", "")))
+            () -> catalog.createStorageCalls().callWithDeadline(() -> store.listObjects("", "")))
         .thenCompose(
             page ->
                 page.objects().stream()

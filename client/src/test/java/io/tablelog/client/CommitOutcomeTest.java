@@ -19,6 +19,7 @@ import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A commit is reported as rejected only if it cannot land, and as unknown only if it can. */
@@ -99,6 +100,33 @@ class CommitOutcomeTest extends InterceptedFixture {
       assertThatThrownBy(() -> append.commitBatch(BATCH))
           .isInstanceOf(CommitOutcomeUnknownException.class);
     }
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfALongListGetsNoLease() {
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    List<DataFile> files =
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> TestFiles.createFile("/imported/" + index, "a"))
+            .toList();
+    commitHandler = request -> createFailure(ServiceException.Code.INTERNAL);
+
+    assertThatThrownBy(() -> handle.importFiles("/imported", files, BATCH).join())
+        .hasCauseInstanceOf(CommitOutcomeUnknownException.class);
+  }
+
+  @Test
+  void opensAnotherLeaseIfTheFirstClosesBeforeItsResponseArrives() {
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    commitHandler =
+        request -> {
+          commitHandler = pool::submitCommit;
+          return pool.submitCommit(request)
+              .thenCompose(lost -> table.getAsync().releaseLease(lost.getAccepted().getLeaseId()))
+              .thenCompose(unused -> pool.submitCommit(request));
+        };
+
+    assertThat(handle.beginTransaction().join().commitBatch(BATCH).join().version()).isEqualTo(2);
   }
 
   @Test

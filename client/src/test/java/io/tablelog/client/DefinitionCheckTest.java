@@ -102,7 +102,23 @@ class DefinitionCheckTest extends InterceptedFixture {
       assertThatThrownBy(write::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
       assertThat(compaction.commitWithoutBatchId().version()).isEqualTo(4);
       write.advanceReadVersion();
-      assertThat(write.commitWithoutBatchId().version()).isEqualTo(5);
+      assertThatThrownBy(write::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void checksTheSchemaBeforeAnAdvanceOnlyIfFilesMayHaveBeenWrittenWithIt() {
+    try (Transaction started = table.beginTransaction();
+        Transaction unstarted = table.beginTransaction()) {
+      List<DataFile> files = TestFiles.createFiles(started.getFileAllocator(), "a", 1);
+      other.alterTable(REPLACEMENT);
+      started.advanceReadVersion();
+      unstarted.advanceReadVersion();
+      started.addFiles(files);
+      addFiles(unstarted, "a", 1);
+
+      assertThatThrownBy(started::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      assertThat(unstarted.commitWithoutBatchId().version()).isEqualTo(3);
     }
   }
 
@@ -169,6 +185,18 @@ class DefinitionCheckTest extends InterceptedFixture {
         assertThat(conflict).isNotNull();
       }
     }
+  }
+
+  @Test
+  void commitsATransactionThroughAnOldServerAfterColumnsAreAdded() {
+    commitHandler = this::commitAsOldServer;
+    AsyncTransaction transaction = intercepted.loadTable("tags").join().beginTransaction().join();
+    transaction.recordRead(hasTag("a"));
+    transaction.addFiles(TestFiles.createFiles(transaction.getFileAllocator(), "a", 1));
+    other.alterTable(addColumn("x", BIGINT));
+    other.alterTable(addColumn("y", BIGINT));
+
+    assertThat(transaction.commitBatch(BATCH).join().version()).isEqualTo(4);
   }
 
   private CompletableFuture<CommitResponse> commitAsOldServer(CommitRequest request) {

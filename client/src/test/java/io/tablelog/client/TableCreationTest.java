@@ -9,6 +9,7 @@ import static io.tablelog.client.TestFiles.listFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
@@ -16,11 +17,14 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -280,6 +284,27 @@ class TableCreationTest extends DirectModeFixture {
     try (TableCreation replacement = catalog.beginCreateOrReplace("tags", TestFiles.DEFINITION)) {
       addFiles(replacement, "a", 1);
       return replacement.commitBatch(batch);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void failsAtTheRequestTimeoutIfTheListingOfTheLocationHangs() {
+    ObjectStore hanging =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("listObjects") && arguments[0].equals("slow/")
+                    ? new CompletableFuture<>()
+                    : method.invoke(store, arguments));
+
+    try (Catalog other =
+        Catalog.builder()
+            .setObjectStore(hanging)
+            .setRequestTimeout(Duration.ofSeconds(1))
+            .build()) {
+      assertThatThrownBy(() -> other.createTable("slow", TestFiles.DEFINITION))
+          .isInstanceOf(TableUnavailableException.class);
     }
   }
 }
