@@ -1,5 +1,9 @@
 # The upload of a long-paused writer outlasted the erasure deadline
 
+Still open for an upload after day 27, and no fix is possible. The writer can be paused after its last check and before its PUT. The store accepts that PUT at any later time, because
+no object can fence an unconditional write, and only its writer knows the key. `ErasureTest.storesNoDeletedValueThatAWriterUploadsAfterTheDeadline`, an expected failure, delivers such a request after the
+deadline and after its writer has died.
+
 Found by a model-made review of erasure.
 
 - **Symptom.** A copy of a deleted row that arrived on day 23 stayed beyond day 30.

@@ -23,6 +23,7 @@ import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -385,6 +386,42 @@ class ErasureTest extends ScenarioTest {
     }
 
     assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void storesNoDeletedValueThatAWriterUploadsAfterTheDeadline() throws Exception {
+    appendAndClose(SECRET);
+    CheckedTable writer = openTable();
+    String path = loop.awaitResult(writer.table.beginAppend()).getFileAllocator().allocatePath();
+    interceptOnce(
+        request -> request.key().endsWith(path), Delivery.HELD, writer.client.node()::crashNode);
+    var unused =
+        writer.table.getObjectStore().putObject(path, SECRET.getBytes(StandardCharsets.UTF_8));
+    deleteRows(SECRET);
+    loop.advanceTime(Duration.ofDays(30));
+    runCleanup(ERASURE.withFullSweep(true));
+    assertThat(listKeysWithSecret()).isEmpty();
+
+    heldRequests.forEach(Runnable::run);
+
+    KnownBugs.expectFailure(
+        "cleanup-late-upload-outlasts-deadline", () -> assertThat(listKeysWithSecret()).isEmpty());
+    loop.advanceTime(Duration.ofHours(25));
+    runCleanup(CleanupOptions.DEFAULT);
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void keepsTheValuesOfALiveFileOutOfTheRedactedLog() {
+    appendAndClose(SECRET);
+    appendAndClose("b");
+    deleteRows("b");
+
+    runCleanup(ERASURE);
+
+    assertThat(listKeysWithSecret())
+        .map(key -> key.substring(0, key.indexOf('/')))
+        .containsOnly("baseline", "metadata", "data");
   }
 
   @ParameterizedTest
