@@ -144,6 +144,43 @@ class StreamWriterIdTest extends StreamFixture {
   }
 
   @Test
+  void refusesNewCheckpointAfterItsInputsHaveGrown() throws Exception {
+    runSql("CREATE TABLE users AS SELECT id, 'a' AS name FROM range(5)", "DECLARE lowest = 0");
+    spark.range(5).write().parquet(directory + "/ids/first");
+    Supplier<Dataset<Row>> defineQuery =
+        () -> {
+          runSql("CREATE OR REPLACE TEMPORARY VIEW named AS SELECT * FROM users");
+          return readInput()
+              .withColumn("doubled", functions.expr("id * 2"))
+              .join(spark.table("named"), "id")
+              .join(spark.read().parquet(directory + "/ids/*"), "id")
+              .where("doubled > lowest AND name = 'a'")
+              .select("id", "p");
+        };
+    runStream(defineQuery.get(), "output", "first", Map.of());
+    runSql("ALTER TABLE input ADD COLUMN unused INT", "ALTER TABLE users ADD COLUMN unused INT");
+    spark.range(5, 6).write().parquet(directory + "/ids/second");
+    assertThatThrownBy(() -> runStream(defineQuery.get(), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+  }
+
+  @Test
+  void refusesNewCheckpointOfAnEditedQuery() throws Exception {
+    copyInput("first");
+    for (int id = 4; id <= 5; id++) {
+      runSql("INSERT INTO input VALUES (%s, 'a')".formatted(id));
+      runStream(readInput().where("id > 0"), "output", "first", Map.of());
+    }
+    // The creation, three micro-batches and one fence.
+    assertThat(getVersion("output")).isEqualTo(5);
+    assertThatThrownBy(() -> runStream(readInput().where("id > 0"), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+    runSql("TRUNCATE TABLE output");
+    runStream(readInput().where("id > 0"), "output", "second", Map.of());
+    assertOutput("1", "2", "3", "4", "5");
+  }
+
+  @Test
   void refusesNewCheckpointWithAnotherQueryName() throws Exception {
     runStream(readInput(), "output", "first", Map.of("queryName", "first"));
     assertThatThrownBy(

@@ -37,7 +37,7 @@ final class DefaultWriterIds {
         || table.findBatch(registration).isPresent()) {
       return;
     }
-    GeneratedWriterIds.storeFingerprint(query, table, batch);
+    GeneratedWriterIds.storeFingerprint(query, table, batch, new SinkCheckpoint(writerId, 0));
     try (Append append = table.beginAppend()) {
       append.setOperation(WriterFence.OPERATION);
       append.commitBatch(registration);

@@ -64,29 +64,28 @@ final class GeneratedWriterIds {
   }
 
   /**
-   * Makes a generation of the fingerprint of {@code query} name its default writer id, unless one
-   * does.
+   * Makes a generation of the fingerprint of {@code query} lead to the writer {@code start}, unless
+   * one does.
    */
-  static void storeFingerprint(StreamExecution query, Table table, MicroBatch batch) {
-    List<String> fingerprints = QueryFingerprints.computeFingerprints(query);
-    if (fingerprints.isEmpty()) {
+  static void storeFingerprint(
+      StreamExecution query, Table table, MicroBatch batch, SinkCheckpoint start) {
+    Optional<String> fingerprint = QueryFingerprints.computeCurrentFingerprint(query);
+    if (fingerprint.isEmpty() || start.writerId().contains(fingerprint.get())) {
       return;
     }
     int generation = 0;
-    while (!claimGeneration(table, formatWriterId(fingerprints.get(0), generation), batch)) {
+    while (!claimGeneration(
+        table, BatchId.of(formatWriterId(fingerprint.get(), generation), 0), batch, start)) {
       generation++;
     }
   }
 
-  private static boolean claimGeneration(Table table, String generationId, MicroBatch batch) {
-    BatchId first = BatchId.of(generationId, 0);
-    SinkCheckpoint start = new SinkCheckpoint(batch.getDefaultWriterId(), 0);
+  private static boolean claimGeneration(
+      Table table, BatchId first, MicroBatch batch, SinkCheckpoint start) {
     Optional<CommittedBatch> commit = table.findBatch(first);
     if (commit.isPresent()) {
-      return commit
-          .flatMap(WriterFence::parseFence)
-          .map(WriterFence::successor)
-          .equals(Optional.of(start));
+      return loadChain(table, commit.get()).stream()
+          .anyMatch(writer -> writer.getId().equals(start.writerId()));
     }
     try {
       WriterFence.commitFence(table, first, batch, start);

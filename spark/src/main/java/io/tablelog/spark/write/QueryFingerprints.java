@@ -8,6 +8,7 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.CommutativeExpression;
@@ -25,9 +26,9 @@ import org.apache.spark.sql.catalyst.expressions.MultiCommutativeOp;
 import org.apache.spark.sql.catalyst.expressions.NonSQLExpression;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
+import org.apache.spark.sql.catalyst.expressions.VariableReference;
 import org.apache.spark.sql.catalyst.expressions.objects.Invoke;
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
-import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.streaming.OutputMode;
@@ -39,7 +40,8 @@ import scala.collection.immutable.Seq;
  * Identifies streaming queries that write the same rows again when they get a new checkpoint.
  * Tables store fingerprints in writer ids, so the text that is hashed for a query must not change.
  *
- * @param includesNameAndSeeds whether the query's name and its random seeds are hashed too
+ * @param includesNameAndSeeds whether this is the form of the second release, which also hashes the
+ *     query's name, its random seeds and the ordinals of all columns
  */
 record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
   private static final List<Class<?>> UNORDERED_TYPES =
@@ -56,29 +58,45 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
    * checkpoint does not repeat the query's rows.
    */
   static List<String> computeFingerprints(StreamExecution query) {
-    if (!query.outputMode().equals(OutputMode.Append())) {
-      return List.of();
-    }
+
     return Stream.of(new QueryFingerprints(query, false), new QueryFingerprints(query, true))
         .flatMap(form -> form.computeFingerprint().stream())
         .distinct()
         .toList();
   }
 
+  /** Returns the first of {@link #computeFingerprints}. */
+  static Optional<String> computeCurrentFingerprint(StreamExecution query) {
+    return new QueryFingerprints(query, false).computeFingerprint();
+  }
+
   private Optional<String> computeFingerprint() {
-    return describePlan(query.logicalPlan().children().head().canonicalized())
+    if (!query.outputMode().equals(OutputMode.Append())) {
+      return Optional.empty();
+    }
+    LogicalPlan input = query.logicalPlan().children().head();
+    return (includesNameAndSeeds
+            ? describePlan(input.canonicalized())
+            : describePlan(
+                input, new UsedColumns(input, this::describeExpression)::describeOperator))
         .map(plan -> (includesNameAndSeeds ? query.name() : "null") + "\n" + plan)
         .map(text -> Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32));
   }
 
   private Optional<String> describePlan(LogicalPlan plan) {
+    return describePlan(plan, this::describeOperator);
+  }
+
+  private Optional<String> describePlan(
+      LogicalPlan plan, Function<LogicalPlan, String> describeOperator) {
     List<Optional<String>> nodes =
         StreamingQueries.listNodes(plan)
             .map(
                 node ->
                     node.children().isEmpty()
                         ? SourceDescriptions.describeSource(query, node)
-                        : Optional.of(describeOperator(node)))
+                        : Optional.of(describeOperator.apply(node)))
+            .filter(text -> includesNameAndSeeds || !text.equals(Optional.of("")))
             .toList();
     return nodes.stream().anyMatch(Optional::isEmpty)
         ? Optional.empty()
@@ -86,8 +104,7 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
   }
 
   private String describeOperator(LogicalPlan node) {
-    return (node instanceof Join join ? join.joinType().sql() : node.nodeName())
-        + describeExpressions(node.expressions());
+    return UsedColumns.getOperatorName(node) + describeExpressions(node.expressions());
   }
 
   private String describeExpressions(Seq<Expression> expressions) {
@@ -150,6 +167,8 @@ record QueryFingerprints(StreamExecution query, boolean includesNameAndSeeds) {
       return Optional.of(call.functionName());
     } else if (expression instanceof SubqueryExpression subquery) {
       return Optional.of(subquery.nodeName() + describePlan(subquery.plan()).orElse(""));
+    } else if (expression instanceof VariableReference && !includesNameAndSeeds) {
+      return Optional.of(expression.toString());
     } else if (expression instanceof Literal && expression.dataType() instanceof ObjectType type) {
       return Optional.of(type.cls().getName());
     }

@@ -95,6 +95,10 @@ public final class SinkRun {
       SinkCheckpoint.FILE.writeContent(query, writer.start(), /* overwrites= */ stored.isPresent());
     }
     DefaultWriterIds.registerWriter(query, table, batch, writer.getId());
+    if (requestedId.isEmpty() && hasWriterId) {
+      // The query may have been edited since its writer id was generated.
+      GeneratedWriterIds.storeFingerprint(query, table, batch, writer.start());
+    }
     writerId = writer.getId();
     return duplicate;
   }

@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.NewHadoopRDD;
 import org.apache.spark.rdd.ParallelCollectionRDD;
@@ -102,7 +104,12 @@ final class SourceDescriptions {
       return table.tableMeta().qualifiedName();
     } else if (leaf instanceof LogicalRelation relation
         && relation.relation() instanceof HadoopFsRelation files) {
-      return files.location().rootPaths().mkString(",");
+      // The root paths of a pattern are its current matches.
+      return files
+          .options()
+          .get("path")
+          .filter(path -> SparkHadoopUtil.get().isGlobPath(new Path(path)))
+          .getOrElse(() -> files.location().rootPaths().mkString(","));
     } else if (leaf instanceof LogicalRelation relation
         && relation.relation() instanceof JDBCRelation database) {
       return "jdbc:"

@@ -1,0 +1,7 @@
+# An edited stream wrote its input again from a new checkpoint
+
+- **Found by:** A model tester.
+- **Symptom:** A query was edited, continued from its checkpoint, and then lost that checkpoint.
+- **Cause:** Only the first micro-batch stored a fingerprint.
+- **Fix:** Each run without `writer-id` computes its fingerprint, and commits a fence that leads from it to the checkpoint's writer, unless one exists. That costs one empty commit for each edit.
+- **Test:** `StreamWriterIdTest.refusesNewCheckpointOfAnEditedQuery`.
