@@ -4,9 +4,11 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.read.QueryScanBuilder;
+import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
+import io.tablelog.spark.statement.Commands;
 import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.SinkRun;
@@ -185,6 +187,9 @@ class TablelogTable
 
   @Override
   public boolean truncateTable() {
+    DriverResources.getCurrent()
+        .findExecution()
+        .ifPresent(statement -> Commands.checkTruncation(statement.analyzed()));
     // Spark loads the target of TRUNCATE as for a read, to which max-staleness applies.
     TableVersion target = pinned ? version : version.withSnapshot(version.table().getSnapshot());
     var command =

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.CachedTables;
+import java.nio.file.Files;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -26,9 +28,7 @@ class CachedTableTest extends SparkFixture {
   @ValueSource(booleans = {false, true})
   void refusesOverwriteFromRowsOfCachedVersion(boolean usesAdaptiveExecution) {
     runSql("CREATE TABLE t AS SELECT 1 AS id", "CACHE TABLE t");
-    // A write through another catalog name leaves the cache as that of another process does.
-    spark.conf().set("spark.sql.catalog.other", TablelogCatalog.class.getName());
-    spark.conf().set("spark.sql.catalog.other.warehouse", directory + "/warehouse");
+    addCatalog("other", directory.resolve("warehouse"));
     runSql("INSERT INTO other.default.t VALUES (2)");
     Dataset<Row> table = spark.read().format("tablelog").load("t");
     Dataset<Row> rows = (usesAdaptiveExecution ? table.distinct() : table.where("id > 0")).cache();
@@ -37,6 +37,50 @@ class CachedTableTest extends SparkFixture {
     assertThatThrownBy(() -> rows.write().format("tablelog").mode("overwrite").save("t"))
         .isInstanceOf(CommitConflictException.class);
     assertThat(queryRows("TABLE other.default.t")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE %s VALUES (2)",
+        "UPDATE %s SET id = 2",
+        "REPLACE TABLE %s AS SELECT 2 AS id"
+      })
+  void showsTheOriginalCommitOfADuplicate(String statement) {
+    runSql("CREATE TABLE t AS SELECT 1 AS id", "CACHE TABLE t", "SET spark.tablelog.writerId=job");
+    addCatalog("other", directory.resolve("warehouse"));
+    for (String table : List.of("other.default.t", "t")) {
+      runSql("SET spark.tablelog.batchNumber=1", statement.formatted(table));
+    }
+    assertThat(queryRows("TABLE t")).containsExactly("2");
+  }
+
+  @Test
+  void refusesEmptyOverwriteFromRowsOfCachedVersion() {
+    runSql("CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 AS id, 1 AS p", "CACHE TABLE t");
+    addCatalog("other", directory.resolve("warehouse"));
+    runSql("INSERT INTO other.default.t VALUES (2, 2)");
+    assertThatThrownBy(
+            () -> runSql("INSERT OVERWRITE t PARTITION (p = 2) SELECT id FROM t WHERE id < 0"))
+        .isInstanceOf(CommitConflictException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOverwriteFromStaleReadOfAnotherCatalog(boolean replacesTable) throws Exception {
+    runSql("CREATE TABLE t AS SELECT 1 AS id, 1 AS p");
+    addCatalog(
+        "recent",
+        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("warehouse")));
+    spark.conf().set("spark.sql.catalog.recent.max-staleness", "1h");
+    String overwrite = "INSERT OVERWRITE t SELECT DISTINCT * FROM recent.default.t";
+    runSql(overwrite);
+    if (replacesTable) {
+      runSql("REPLACE TABLE t PARTITIONED BY (p) AS TABLE t");
+    }
+    runSql("INSERT INTO t VALUES (2, 1)");
+    assertThatThrownBy(() -> runSql(overwrite)).isInstanceOf(CommitConflictException.class);
+    assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
@@ -68,10 +112,14 @@ class CachedTableTest extends SparkFixture {
         "UPDATE t SET id = 2",
         "TRUNCATE TABLE t",
         "REFRESH TABLE t",
+        "CACHE TABLE t",
         "ALTER TABLE t SET TBLPROPERTIES ('a' = 'b')"
       })
   void showsInsertThatCommitsDuringAnotherRefresh(String statement) throws Exception {
-    runSql("CREATE TABLE t AS SELECT 1 AS id", "CACHE TABLE t");
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    if (!statement.equals("CACHE TABLE t")) {
+      runSql("CACHE TABLE t");
+    }
     FutureTask<Boolean> insert =
         new FutureTask<>(runConcurrently("INSERT INTO t VALUES (9)"), true);
     Thread writer =
@@ -83,7 +131,9 @@ class CachedTableTest extends SparkFixture {
             if (writer.getState() == Thread.State.NEW
                 && runsClass(Thread.currentThread(), CacheManager.class)) {
               writer.start();
-              while (writer.isAlive() && !runsClass(writer, CachedTables.class)) {
+              while (writer.isAlive()
+                  && !(runsClass(writer, CachedTables.class)
+                      && writer.getState() == Thread.State.WAITING)) {
                 LockSupport.parkNanos(1_000_000);
               }
             }
@@ -97,6 +147,7 @@ class CachedTableTest extends SparkFixture {
     assertThat(writer.getState()).isNotEqualTo(Thread.State.NEW);
     insert.get();
     assertThat(queryRows("TABLE t")).contains("9");
+    assertThat(formatRows(session.table("t"))).contains("9");
   }
 
   private static boolean runsClass(Thread thread, Class<?> type) {

@@ -131,4 +131,32 @@ class MultiInsertTest extends SparkFixture {
         .isInstanceOf(CommitConflictException.class);
     assertIds("0", "1", "2", "12", "5");
   }
+
+  @Test
+  void takesNoOtherCommitForThatOfAnEmptyBranch() {
+    runSql("CACHE TABLE t");
+    addCatalog("other", directory.resolve("warehouse"));
+    runSql("INSERT INTO other.default.t VALUES (5, 2)");
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "FROM t INSERT INTO t SELECT * WHERE id < 0 INSERT OVERWRITE t SELECT DISTINCT *"))
+        .isInstanceOf(CommitConflictException.class);
+    runSql("UNCACHE TABLE t");
+    assertIds("0", "1", "2", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FROM t", "WITH source AS (TABLE t) FROM source"})
+  void completesARerunOnlyIfNoSkippedBranchChangedItsInput(String source) {
+    runSql("CREATE TABLE archive (id BIGINT)");
+    String firstBranch =
+        source
+            + " INSERT OVERWRITE t WITH (txnAppId 'job', txnVersion '1') PARTITION (p = 2) SELECT 12 WHERE p = 0";
+    runSql(firstBranch);
+    assertThatThrownBy(() -> runSql(firstBranch + " INSERT INTO archive SELECT id WHERE p = 2"))
+        .hasMessageContaining("VERSION AS OF 2");
+    runSql(firstBranch + " INSERT INTO archive SELECT id WHERE p = 1");
+    assertThat(queryRows("TABLE archive")).containsExactly("1");
+  }
 }

@@ -572,4 +572,28 @@ class RowChangeTest extends SparkFixture {
         .update(new Map1<>("v", value))
         .merge();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesFromAViewOnlyIfItHasAllRowsOfTheTable(boolean hasExtension) {
+    spark = hasExtension ? spark : createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    runSql(
+        "CREATE TABLE u PARTITIONED BY (p) AS SELECT id, id % 2 AS p FROM range(200000)",
+        "CREATE TEMPORARY VIEW even AS SELECT * FROM u WHERE p = 0",
+        "CREATE TEMPORARY VIEW former AS SELECT * FROM u VERSION AS OF 2",
+        "CREATE TEMPORARY VIEW ids AS SELECT * FROM u");
+    for (String statement :
+        List.of(
+            "DELETE FROM even",
+            "DELETE FROM former",
+            "WITH odd AS (SELECT * FROM u WHERE p = 1) DELETE FROM odd")) {
+      assertThatThrownBy(() -> runSql(statement))
+          .as(statement)
+          .hasMessageContaining("name the table itself");
+    }
+    assertThat(getVersion("u")).isEqualTo(2);
+    runSql("DELETE FROM ids");
+    assertThat(listFiles("u")).isEmpty();
+  }
 }

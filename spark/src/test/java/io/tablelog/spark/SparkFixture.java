@@ -70,6 +70,12 @@ abstract class SparkFixture {
     return session;
   }
 
+  /** A write through another catalog leaves Spark's cache as that of another process does. */
+  void addCatalog(String name, Path warehouse) {
+    spark.conf().set("spark.sql.catalog." + name, TablelogCatalog.class.getName());
+    spark.conf().set("spark.sql.catalog." + name + ".warehouse", warehouse.toString());
+  }
+
   /** Ends background writes before the directory is deleted. */
   @AfterEach
   void closeCatalogs() {

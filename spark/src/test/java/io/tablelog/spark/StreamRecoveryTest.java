@@ -2,6 +2,7 @@ package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
@@ -328,6 +329,39 @@ class StreamRecoveryTest extends StreamFixture {
                     .awaitTermination())
         .hasRootCauseInstanceOf(CommitConflictException.class);
     assertOutput("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void validatesAntiJoinAfterItsTableWasReplaced(boolean isOwnReplacement) {
+    runSql("INSERT INTO output VALUES (9, 'a')");
+    registerHook(
+        isOwnReplacement
+            ? () -> {}
+            : runConcurrently("REPLACE TABLE output AS SELECT 2L AS id, 'b' AS p"));
+    VoidFunction2<Dataset<Row>, Long> append =
+        (rows, epoch) -> {
+          rows.selectExpr("run_hook(id)").collectAsList();
+          if (isOwnReplacement) {
+            rows.where("id = 2").writeTo("output").replace();
+          }
+          rows.where("id <> 2").writeTo("output").append();
+        };
+    Throwable failure =
+        catchThrowable(
+            () ->
+                createWriter(readInput().join(spark.table("output"), "id", "left_anti"))
+                    .foreachBatch(append)
+                    .trigger(Trigger.AvailableNow())
+                    .start()
+                    .awaitTermination());
+    if (isOwnReplacement) {
+      assertThat(failure).isNull();
+      assertOutput("1", "2", "3");
+    } else {
+      assertThat(failure).hasRootCauseInstanceOf(CommitConflictException.class);
+      assertOutput("2");
+    }
   }
 
   @Test

@@ -112,7 +112,7 @@ public final class SparkStatement implements Statement {
 
   @Override
   public boolean skipsEmptyCommit() {
-    return !altersSchema;
+    return !altersSchema && !otherReads.isStale();
   }
 
   @Override

@@ -5,15 +5,21 @@ import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
 import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
+import org.apache.spark.sql.catalyst.plans.logical.CacheTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.RefreshTable;
 import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
+import org.apache.spark.sql.execution.datasources.v2.CacheTableExec;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Strategy;
 import scala.Function0;
@@ -24,6 +30,15 @@ import scala.runtime.BoxedUnit;
 final class SerializeCacheRefreshes extends SparkStrategy {
   @Override
   public Seq<SparkPlan> apply(LogicalPlan plan) {
+    if (plan instanceof CacheTable cache
+        && EliminateSubqueryAliases.apply(cache.table()) instanceof DataSourceV2Relation relation
+        && relation.table() instanceof VersionedTable table) {
+      return Seqs.collect(
+          Stream.of(
+              new DriverActionExec(
+                  cache.nodeName(),
+                  () -> cacheTable(cache, table.getTableVersion().table().getName()))));
+    }
     if (!(findRefreshedTable(plan).orElse(null) instanceof VersionedTable table)) {
       return Seqs.of();
     }
@@ -31,6 +46,23 @@ final class SerializeCacheRefreshes extends SparkStrategy {
     return Seqs.collect(
         Seqs.stream(new DataSourceV2Strategy(SparkSession.active()).apply(plan))
             .map(command -> wrapRefresh(command, tableName)));
+  }
+
+  /** Holds the lock until the cache entry exists, but not while its rows are read. */
+  private static void cacheTable(CacheTable command, String tableName) {
+    var addEntry =
+        new CacheTableExec(
+            command.table(), command.multipartIdentifier(), /* isLazy= */ true, command.options());
+    CachedTables.runRefresh(tableName, addEntry::run);
+    if (!command.isLazy()) {
+      Dataset<Row> rows = Dataset.ofRows(addEntry.session(), command.table());
+      try {
+        rows.count();
+      } catch (Exception e) {
+        rows.unpersist();
+        throw e;
+      }
+    }
   }
 
   private static Optional<Table> findRefreshedTable(LogicalPlan plan) {

@@ -1,8 +1,8 @@
 package io.tablelog.spark.extension;
 
-import io.tablelog.client.Table;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
+import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.statement.Commands;
 import io.tablelog.spark.statement.StatementRunner;
@@ -11,6 +11,7 @@ import io.tablelog.spark.write.RetryableWrite;
 import io.tablelog.spark.write.WriteStatements;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -60,28 +61,31 @@ final class SkipCommittedStatements extends Rule<LogicalPlan> {
       return Optional.empty();
     }
     return Relations.resolveTablelogRelation(target)
-        .map(relation -> ((VersionedTable) relation.table()).getTableVersion().table())
-        .flatMap(
-            table ->
-                StreamingQueries.listForeachBatchQueries().findAny().isPresent()
-                    ? planDeferredRerun(statement, table, options, operation)
-                    : RetryableWrite.planRerun(table, options, operation)
-                        .map(CommittedStatement::new));
+        .flatMap(relation -> replaceStatement(statement, relation, options, operation));
   }
 
-  /**
-   * Beside foreachBatch, the source id depends on the input of the executing statement, so it is
-   * compared during the execution.
-   */
-  private static Optional<LogicalPlan> planDeferredRerun(
-      LogicalPlan statement, Table table, Map<String, String> options, String operation) {
-    if (!BatchIds.isCommitted(table, options)) {
+  private static Optional<LogicalPlan> replaceStatement(
+      LogicalPlan statement,
+      DataSourceV2Relation relation,
+      Map<String, String> options,
+      String operation) {
+    TableVersion target = ((VersionedTable) relation.table()).getTableVersion();
+    Supplier<Optional<Runnable>> planAction =
+        () ->
+            RetryableWrite.planRerun(target, options, operation)
+                .map(action -> SkipCommittedWrites.addRefresh(action, relation));
+    if (StreamingQueries.listForeachBatchQueries().findAny().isEmpty()) {
+      return planAction.get().map(CommittedStatement::new);
+    }
+    if (!BatchIds.isCommitted(target.table(), options)) {
       return Optional.empty();
     }
+    // Beside foreachBatch, the source id depends on the input of the executing statement.
     LogicalPlan rerun =
         new CommittedStatement(
             () ->
-                RetryableWrite.planRerun(table, options, operation)
+                planAction
+                    .get()
                     .orElseThrow(
                         () ->
                             new IllegalStateException(

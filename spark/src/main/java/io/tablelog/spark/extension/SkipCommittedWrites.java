@@ -1,6 +1,7 @@
 package io.tablelog.spark.extension;
 
 import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.RetryableWrite;
@@ -9,9 +10,11 @@ import java.util.Optional;
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -21,8 +24,28 @@ import scala.jdk.javaapi.CollectionConverters;
 final class SkipCommittedWrites extends SparkStrategy {
   @Override
   public Seq<SparkPlan> apply(LogicalPlan plan) {
+    LogicalPlan target =
+        plan instanceof V2CreateTablePlan create
+            ? create.name()
+            : WriteStatements.findTarget(plan).orElse(plan);
     return Seqs.collect(
-        planRerun(plan).stream().map(action -> new DriverActionExec("CommittedWrite", action)));
+        planRerun(plan).stream()
+            .map(action -> new DriverActionExec("CommittedWrite", addRefresh(action, target))));
+  }
+
+  /**
+   * Another process may have made the original commit, so the cache of {@code target} can lack it.
+   */
+  static Runnable addRefresh(Runnable action, LogicalPlan target) {
+    return () -> {
+      action.run();
+      if (target instanceof ResolvedIdentifier name) {
+        CachedTables.refreshTable(name.catalog().name(), name.identifier());
+      } else if (target instanceof DataSourceV2Relation relation
+          && relation.catalog().isDefined()) {
+        CachedTables.refreshTable(relation.catalog().get().name(), relation.identifier().get());
+      }
+    };
   }
 
   private static Optional<Runnable> planRerun(LogicalPlan plan) {

@@ -2,6 +2,7 @@ package io.tablelog.spark.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.DefinitionCheck;
@@ -90,13 +91,20 @@ public final class ReadSet {
 
   /** Records that a commit has validated these reads, unless {@code result} changed no rows. */
   public void recordCommit(JobResult result) {
-    if (microBatchPlan != null && result.added().fileCount() + result.removed().fileCount() > 0) {
+    if (result.added().fileCount() + result.removed().fileCount() > 0) {
+      recordCommit();
+    }
+  }
+
+  /** Records that a commit which changed the table has validated these reads. */
+  public void recordCommit() {
+    if (microBatchPlan != null) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }
   }
 
   private TreeNodeTag<Boolean> getCommitTag() {
-    return new TreeNodeTag<>("tablelog.committed." + target.getTableId());
+    return new TreeNodeTag<>("tablelog.committed." + target.table().getLocation());
   }
 
   public static ReadSet createEmpty(TableVersion target) {
@@ -135,7 +143,8 @@ public final class ReadSet {
     return dependsOnFileLayout;
   }
 
-  private void addPlan(LogicalPlan plan) {
+  /** Adds the reads of an optimized plan. */
+  public void addPlan(LogicalPlan plan) {
     plan.foreachWithSubqueries(
         node -> {
           dependsOnFileLayout |=
@@ -193,12 +202,42 @@ public final class ReadSet {
   }
 
   public void addRead(TableVersion version, Predicate predicate) {
+    if (version.readsPredecessorOf(target)) {
+      throw new CommitConflictException(
+          "Version %s replaced table %s, of which this write has read version %s"
+              .formatted(
+                  target.snapshot().getIncarnation(),
+                  target.table().getName(),
+                  version.snapshot().getVersion()),
+          target.snapshot().getIncarnation(),
+          List.of());
+    }
     if (version.readsHeadOf(target)) {
       predicates.add(predicate);
       if (oldestSnapshot == null || version.snapshot().getVersion() < oldestSnapshot.getVersion()) {
-        oldestSnapshot = version.snapshot();
+        oldestSnapshot =
+            version.table().getLocation().equals(target.table().getLocation())
+                ? version.snapshot()
+                : target.table().getSnapshotAt(version.snapshot().getVersion());
       }
     }
+  }
+
+  /**
+   * Returns whether a read precedes the head that the write was planned on, as that of a cached
+   * table can.
+   */
+  public boolean isStale() {
+    return oldestSnapshot != null && oldestSnapshot.getVersion() < target.snapshot().getVersion();
+  }
+
+  /** Returns whether the commit {@code version} may have changed what these reads return. */
+  public boolean includesCommit(long version) {
+    return oldestSnapshot != null
+        && oldestSnapshot.getVersion() >= version
+        && Iterables.any(
+            target.table().readChanges(version - 1, version, getPredicate()),
+            commit -> !commit.addedFiles().isEmpty() || !commit.removedFiles().isEmpty());
   }
 
   public boolean isEmpty() {

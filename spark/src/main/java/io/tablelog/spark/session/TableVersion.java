@@ -11,6 +11,10 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -70,7 +74,38 @@ public record TableVersion(
 
   /** Returns whether this is the table {@code target}, read without time travel. */
   public boolean readsHeadOf(TableVersion target) {
-    return !timeTravel && getTableId().equals(target.getTableId());
+    return !timeTravel
+        && snapshot.getIncarnation() == target.snapshot.getIncarnation()
+        && hasLocationOf(target);
+  }
+
+  /**
+   * Returns whether this is read without time travel, from a table that {@code target} has
+   * replaced.
+   */
+  public boolean readsPredecessorOf(TableVersion target) {
+    return !timeTravel
+        && snapshot.getIncarnation() < target.snapshot.getIncarnation()
+        && hasLocationOf(target);
+  }
+
+  /** Two catalogs can reach one directory through different symbolic links. */
+  private boolean hasLocationOf(TableVersion other) {
+    String location = table.getLocation();
+    String otherLocation = other.table.getLocation();
+    try {
+      return (table.getName().equals(other.table.getName())
+              && location.startsWith("/")
+              && otherLocation.startsWith("/"))
+          ? Files.isSameFile(Path.of(location), Path.of(otherLocation))
+          : location.equals(otherLocation);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot compare " + location + " with " + otherLocation, e);
+    }
+  }
+
+  public void checkWritable() {
+    checkState(!timeTravel, "Cannot write to an earlier version of table %s", table.getName());
   }
 
   /**

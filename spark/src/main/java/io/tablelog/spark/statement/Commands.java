@@ -1,5 +1,7 @@
 package io.tablelog.spark.statement;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.core.schema.Schema;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.Seqs;
@@ -23,8 +25,11 @@ import org.apache.spark.sql.catalyst.plans.logical.InsertAction;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeAction;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateAction;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.Option;
@@ -57,6 +62,26 @@ public final class Commands {
     return statement instanceof WithCTE with
         ? findTarget(with.plan()).map(target -> new InlineCTE(true, false).apply(statement))
         : findTarget(statement).map(target -> statement);
+  }
+
+  /**
+   * Refuses a DELETE from a view of some rows of a table. Spark plans that as a truncation if the
+   * scan has absorbed the view's filter.
+   */
+  public static void checkTruncation(LogicalPlan statement) {
+    checkArgument(
+        !statement.exists(
+            node -> node instanceof DeleteFromTable delete && !hasAllRows(delete.table())),
+        "Cannot delete from a view or a common table expression that selects rows or a version of a table; name the table itself, and put the condition in WHERE");
+  }
+
+  private static boolean hasAllRows(LogicalPlan plan) {
+    if (plan instanceof SubqueryAlias || plan instanceof View || plan instanceof Project) {
+      return hasAllRows(plan.children().head());
+    }
+    return plan instanceof DataSourceV2Relation relation
+        && relation.table() instanceof VersionedTable table
+        && !table.getTableVersion().timeTravel();
   }
 
   /** Converts an analyzed command, whose assignments are in the order of the target's columns. */

@@ -67,6 +67,7 @@ public final class StatementRunner {
       Supplier<LogicalPlan> createCommand,
       RedoPolicy policy,
       Map<String, String> batchOptions) {
+    target.checkWritable();
     WriteOptions.checkSessionSettings();
     StatementRunner runner = new StatementRunner(target, createCommand);
     JobResult result =

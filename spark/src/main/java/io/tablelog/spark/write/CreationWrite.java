@@ -132,13 +132,17 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
         InputColumns.addCheck(List.of(), options.findReplaceWhere(target.definition().getSchema()));
     Optional<BatchId> batch = BatchIds.takeBatchId(rawOptions);
     TableCreation creation = beginCreation();
+    Optional<ReadSet> reads = target.replaced().map(replaced -> recordReads(replaced, creation));
     var table =
         new TableFiles(
             target.warehouse().getStorage(), creation.getLocation(), creation.getDefinition());
     return new FileBatchWrite(
         new TaskWriterFactory(
             table, creation.getFileAllocator(), options.getFileLimits(), conversion),
-        files -> commitFiles(creation, files, batch));
+        files -> {
+          commitFiles(creation, files, batch);
+          reads.ifPresent(ReadSet::recordCommit);
+        });
   }
 
   private TableCreation beginCreation() {
@@ -153,12 +157,12 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
               var unused = creation.closeAsync();
             });
     creation.setOperation(getOperation());
-    target.replaced().ifPresent(replaced -> recordReads(replaced, creation));
+
     return creation;
   }
 
   /** The new definition has a copy of the properties, and may have one of the columns. */
-  private static void recordReads(TableVersion replaced, TableCreation creation) {
+  private static ReadSet recordReads(TableVersion replaced, TableCreation creation) {
     ReadSet reads = ReadSet.findReads(replaced);
     reads.recordReads(creation);
     DefinitionCheck schemaCheck = reads.createSchemaCheck();
@@ -169,6 +173,7 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
                 ? schemaCheck.findConflict(current)
                 : Optional.of(
                     "A property changed while the table was being replaced; run the statement again"));
+    return reads;
   }
 
   private void commitFiles(TableCreation creation, List<DataFile> files, Optional<BatchId> batch) {

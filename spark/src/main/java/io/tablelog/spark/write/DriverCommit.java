@@ -1,6 +1,5 @@
 package io.tablelog.spark.write;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -17,6 +16,7 @@ import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's side of one commit: a blind append unless the write reads, removes or alters. */
@@ -26,14 +26,12 @@ final class DriverCommit {
   private final ReadSet reads;
   private final @Nullable Replacement replacement;
   private final TableWrite write;
+  private OptionalLong committedVersion = OptionalLong.empty();
 
   /** Begins the commit. It is closed at the latest when this thread's SQL execution ends. */
   DriverCommit(
       TableVersion target, String operation, ReadSet reads, @Nullable Replacement replacement) {
-    checkState(
-        !target.timeTravel(),
-        "Cannot write to an earlier version of table %s",
-        target.table().getName());
+    target.checkWritable();
     this.target = target;
     this.operation = operation;
     this.reads = reads;
@@ -81,8 +79,20 @@ final class DriverCommit {
       ForeachBatchRetries.checkRetry(target.table(), batch, operation);
     }
     reads.recordCommit(result);
+    if (batch.isPresent()
+        || !target.pendingChanges().isEmpty()
+        || result.added().fileCount() + result.removed().fileCount() > 0) {
+      committedVersion = OptionalLong.of(result.version());
+    }
     CommitReports.reportCommit(target.table().getName(), committed);
     return committed;
+  }
+
+  /**
+   * Returns empty if {@link #commitFiles} may have returned the version of another job's commit.
+   */
+  OptionalLong findCommittedVersion() {
+    return committedVersion;
   }
 
   private JobResult sendCommit(List<DataFile> files, Optional<BatchId> batch) {

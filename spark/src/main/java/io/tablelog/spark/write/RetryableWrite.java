@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import io.tablelog.client.Table;
 import io.tablelog.spark.session.StreamingQueries;
+import io.tablelog.spark.session.TableVersion;
 import java.util.Map;
 import java.util.Optional;
 
@@ -13,12 +14,15 @@ public interface RetryableWrite {
   /**
    * Implements {@link #planRerun()}: the action consumes the batch id and reports the duplicate.
    */
-  static Optional<Runnable> planRerun(Table table, Map<String, String> options, String operation) {
+  static Optional<Runnable> planRerun(
+      TableVersion target, Map<String, String> options, String operation) {
+    Table table = target.table();
     return BatchIds.findDuplicate(table, options, operation)
         .map(
             duplicate ->
                 () -> {
                   BatchIds.takeBatchId(options);
+                  SkippedBranches.checkRemainingBranches(target, duplicate);
                   StreamingQueries.advanceState();
                   CommitReports.reportCommit(table.getName(), duplicate);
                 });

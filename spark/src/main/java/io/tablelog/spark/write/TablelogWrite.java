@@ -80,7 +80,10 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
     return new FileBatchWrite(
         new TaskWriterFactory(
             version.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),
-        files -> committedVersion = OptionalLong.of(commit.commitFiles(files, batch).version()));
+        files -> {
+          commit.commitFiles(files, batch);
+          committedVersion = commit.findCommittedVersion();
+        });
   }
 
   /** Returns the target without its pending changes if an earlier branch has committed them. */
@@ -175,6 +178,6 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
 
   @Override
   public Optional<Runnable> planRerun() {
-    return RetryableWrite.planRerun(target.table(), info.options(), operation);
+    return RetryableWrite.planRerun(target, info.options(), operation);
   }
 }
