@@ -42,6 +42,23 @@ class PurgeCommandTest {
   }
 
   @Test
+  void namesAStandaloneExportAndKeepsIt() throws IOException {
+    Path manifest =
+        Files.createDirectories(warehouse.resolve("t/iceberg/metadata")).resolve("0.avro");
+    Files.writeString(manifest, "FIRST");
+
+    for (String retention : new String[] {"--retention=7d", "--retention=0s"}) {
+      JsonNode delays = runner.runJson("purge", "t", retention).get("delays");
+      assertThat(delays.findValuesAsText("cause")).containsExactly("STANDALONE_EXPORT");
+      assertThat(delays.findValue("message").asText()).contains("t/iceberg");
+    }
+
+    assertThat(manifest).exists();
+    Files.delete(manifest);
+    assertThat(runner.runJson("purge", "t", "--retention=0s").get("delays")).isEmpty();
+  }
+
+  @Test
   void rewritesOnlyTheSelectedFiles() throws IOException {
     JsonNode result = runner.runJson("purge", "t", "--where=region = 'north'", "--retention=0s");
 

@@ -3,6 +3,7 @@ package io.tablelog.maintenance;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Streams;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.LeaseClosedException;
@@ -16,14 +17,16 @@ import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.state.ExportKeys;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,6 +184,24 @@ final class PurgeJob {
         deletedObjectCount,
         busyPartitionCount,
         retainedUntil,
-        Stream.concat(readBacklog().delays().stream(), importedFiles.stream()).toList());
+        Streams.concat(
+                readBacklog().delays().stream(),
+                importedFiles.stream(),
+                findStandaloneExport().stream())
+            .toList());
+  }
+
+  private Optional<ErasureDelay> findStandaloneExport() {
+    ObjectStore store = catalog.getObjectStore();
+    String prefix = name + "/" + ExportKeys.STANDALONE_PREFIX;
+    if (Transfers.awaitResult(store.listObjects(prefix, "")).objects().isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ErasureDelay(
+            ErasureDelay.Cause.STANDALONE_EXPORT,
+            0,
+            "The standalone Iceberg export in %s may hold values of the deleted rows; delete that directory, unless another catalog uses it"
+                .formatted(store.getLocation(prefix))));
   }
 }

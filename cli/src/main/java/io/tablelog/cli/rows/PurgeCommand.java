@@ -74,7 +74,8 @@ public final class PurgeCommand extends EngineCommand {
                 .anyMatch(
                     delay ->
                         delay.cause() != ErasureDelay.Cause.UNCOMMITTED_FILES
-                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES));
+                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES
+                            && delay.cause() != ErasureDelay.Cause.STANDALONE_EXPORT));
   }
 
   private static String describeResult(PurgeResult result) {

@@ -20,6 +20,11 @@ public record ErasureDelay(Cause cause, long leaseId, String message) {
      * Imported files may hold the rows, and only their owner can delete them. Only a purge reports
      * this.
      */
-    IMPORTED_FILES
+    IMPORTED_FILES,
+    /**
+     * The objects of a standalone Iceberg export may belong to another catalog. Only a purge
+     * reports this.
+     */
+    STANDALONE_EXPORT
   }
 }

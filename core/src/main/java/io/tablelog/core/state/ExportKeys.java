@@ -17,6 +17,9 @@ public final class ExportKeys {
   /** Has one directory of delete files for each Puffin object with a converted vector. */
   public static final String DELETES_PREFIX = "export/deletes/";
 
+  /** The root of the Iceberg table that a standalone export starts. Cleanup does not list it. */
+  public static final String STANDALONE_PREFIX = "iceberg/";
+
   private static final Pattern KEY = Pattern.compile("export/v[0-9]/([0-9]{1,18})/[0-9a-z.]{1,64}");
 
   private static final Pattern DELETE_FILE_KEY =

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.core.state.ExportKeys;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.LoadResponse;
 import io.tablelog.iceberg.metadata.MetadataEncoder;
@@ -12,9 +13,6 @@ import java.time.Duration;
 
 /** An export for registration in another catalog, of which cleanup deletes no object. */
 public final class StandaloneExport {
-  /** The root of the Iceberg table below the table's. Cleanup does not list it. */
-  private static final String PREFIX = "iceberg/";
-
   private static final Duration MIN_RETENTION = Duration.ofDays(36_500);
 
   private StandaloneExport() {}
@@ -30,13 +28,13 @@ public final class StandaloneExport {
         table.name(),
         MIN_RETENTION.toDays());
     table.invalidateDeleteFiles();
-    ExportFiles output = table.createOutput(PREFIX + "metadata/");
+    ExportFiles output = table.createOutput(ExportKeys.STANDALONE_PREFIX + "metadata/");
     Export export =
         new ExportBuilder(table, header.getVersion(), SnapshotHistory.EMPTY, output)
             .exportStandalone();
     LoadResponse response =
         new MetadataEncoder(export.layout(), header, export.history())
-            .writeWritableTable(PREFIX, output);
+            .writeWritableTable(ExportKeys.STANDALONE_PREFIX, output);
     output.awaitWrites().join();
     return response;
   }
