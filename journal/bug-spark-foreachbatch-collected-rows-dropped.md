@@ -10,7 +10,7 @@ checkpoint was deleted, new rows were dropped.
 **Fix.** While any function runs, such a write gets a hash of the lists that it reads as its source id. Other rows are a retry only if a running micro-batch was
 planned before the original commit. Refusing every duplicate was rejected, because batch jobs of the same application are rerun too.
 
-**Cost.** The list is evaluated once more. The rerun of a batch job with another list is refused if both runs were beside a function. Values that a function puts into
+**Cost.** The driver hashes the list. The rerun of a batch job with another list is refused if both runs were beside a function. Values that a function puts into
 the text of a condition, or passes through files, are not compared.
 
 **Test.** `ForeachBatchTest.identifiesCollectedRowsWhoseBatchNumberIsNotTheEpoch`.

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.BatchId;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.util.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -61,6 +63,32 @@ class ForeachBatchTest extends StreamFixture {
           .hasStackTraceContaining("with other rows");
     }
     assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void identifiesParallelizedCollectionWithoutEvaluatingIt() throws Exception {
+    LongAccumulator callCount = spark.sparkContext().longAccumulator();
+    VoidFunction2<Dataset<Row>, Long> append =
+        (rows, epoch) -> {
+          var copies =
+              JavaSparkContext.fromSparkContext(spark.sparkContext())
+                  .parallelize(rows.sort("id").collectAsList())
+                  .map(
+                      row -> {
+                        callCount.add(1);
+                        return row;
+                      });
+          appendOnAnotherThread(RowSource.MICRO_BATCH)
+              .call(spark.createDataFrame(copies, rows.schema()), epoch + 100);
+        };
+    for (int run = 0; run < 2; run++) {
+      runQuery(readInput(), append);
+      deleteCheckpoint();
+    }
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    assertThatThrownBy(() -> runQuery(readInput(), append))
+        .hasStackTraceContaining("with other rows");
+    assertThat(callCount.sum()).isEqualTo(3);
   }
 
   @Test

@@ -193,6 +193,22 @@ class StoredCheckpointTest extends SparkFixture {
         .containsExactlyInAnyOrder("1", "2", "3", "4", "5", "11", "12", "13", "14");
   }
 
+  @Test
+  void resumesUnderANewWriterIdAfterItsSinkWasReplaced() throws Exception {
+    var unused = extractFixture();
+    assertThat(catalog.loadTable("default_id").upgradeFormat()).isTrue();
+    runSql(
+        "REPLACE TABLE default_id AS SELECT *, 'a' AS tag FROM default_id",
+        "INSERT INTO input VALUES (4, 'a')");
+    runStream(
+        spark.readStream().table("input"),
+        "default_id",
+        "default_id",
+        Map.of("writer-id", "renamed"));
+    assertThat(queryRows("SELECT id FROM default_id"))
+        .containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
   private Dataset<Row> readShiftedIds() {
     return spark.readStream().table("input").selectExpr("id + 10 AS id", "p");
   }

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
-import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.OperationMismatchException;
 import io.tablelog.client.Table;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -67,12 +67,12 @@ final class DefaultWriterIds {
     }
   }
 
+  /** The history would not answer this for a commit that precedes a replacement of the table. */
   private static boolean hasAppended(Table table, String writerId) {
-    return table
-        .findBatch(BatchId.of(writerId, 0))
-        .map(CommittedBatch::version)
-        .map(version -> table.readHistory(version - 1, version).iterator().next().operation())
-        .filter("streaming append"::equals)
-        .isPresent();
+    try {
+      return table.findDuplicate(BatchId.of(writerId, 0), "streaming append").isPresent();
+    } catch (OperationMismatchException e) {
+      return false;
+    }
   }
 }

@@ -15,11 +15,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.NewHadoopRDD;
+import org.apache.spark.rdd.ParallelCollectionPartition;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.serializer.SerializerInstance;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.analysis.NamedRelation;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
@@ -40,6 +43,7 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamingRelation;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag;
 
 /** Describes the leaves of a streaming query's plan for {@link QueryFingerprints}. */
 final class SourceDescriptions {
@@ -160,14 +164,29 @@ final class SourceDescriptions {
     return Seqs.stream(rows.dependencies()).flatMap(parent -> listInputPaths(parent.rdd()));
   }
 
-  /** Returns a hash of the rows of {@code node}, if it is a collection of the driver. */
+  /**
+   * Returns a hash of the collections of the driver from which {@code node} derives, without
+   * evaluating it.
+   */
   static Optional<Long> hashCollection(LogicalPlan node) {
     if (node instanceof LocalRelation values) {
       return Optional.of(hashRows(Seqs.stream(values.data()).iterator(), values.schema()));
     }
     return node instanceof LogicalRDD rows && readsOnlyCollections(rows.rdd())
-        ? Optional.of(hashRows(rows.rdd(), rows.schema()))
+        ? Optional.of(hashElements(rows.rdd()))
         : Optional.empty();
+  }
+
+  private static long hashElements(RDD<?> rows) {
+    if (!(rows instanceof ParallelCollectionRDD)) {
+      return Seqs.stream(rows.dependencies()).mapToLong(parent -> hashElements(parent.rdd())).sum();
+    }
+    SerializerInstance serializer = SparkEnv.get().serializer().newInstance();
+    return Stream.of(rows.partitions())
+        .flatMap(partition -> Seqs.stream(((ParallelCollectionPartition<?>) partition).values()))
+        .map(element -> serializer.serialize(element, ClassTag.apply(Object.class)))
+        .mapToLong(bytes -> Hashing.murmur3_128().hashBytes(bytes).asLong())
+        .sum();
   }
 
   /** The rows of any other RDD do not identify it, because they change with its stored input. */
