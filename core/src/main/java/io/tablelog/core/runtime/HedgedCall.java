@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * second copy.
  */
 final class HedgedCall<T> {
-  /** No copy is sent after this time. Copies in flight run to the store's own timeout. */
+  /**
+   * No copy is sent after this time. Copies in flight run to the store's own timeout. A call that
+   * was denied a copy gets this time once more from its next failure, which may be that timeout.
+   */
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
 
   private static final Duration INITIAL_BACKOFF = Duration.ofMillis(10);
@@ -35,8 +38,10 @@ final class HedgedCall<T> {
   private final double copyCost;
   private final Supplier<CompletableFuture<T>> request;
   private final CompletableFuture<T> result = new CompletableFuture<>();
-  private final long startNanos;
 
+  private long startNanos;
+  private boolean wasCopyDenied;
+  private boolean wasPeriodRestarted;
   private int inFlightCount;
   private int chargedCopyCount;
   private Duration backoff = INITIAL_BACKOFF;
@@ -77,6 +82,7 @@ final class HedgedCall<T> {
       isCharged = inFlightCount > 0 && !isInitial;
       if ((inFlightCount > 0 && (throttling.isThrottling() || hedgeDelay.isSaturated()))
           || (isCharged && !budget.trySpendTokens(copyCost))) {
+        wasCopyDenied = true;
         if (canRetry()) {
           scheduleCopy(MAXIMUM_BACKOFF);
         }
@@ -116,6 +122,10 @@ final class HedgedCall<T> {
     boolean isThrottled = failure instanceof ThrottledException;
     synchronized (this) {
       inFlightCount--;
+      if (wasCopyDenied && !wasPeriodRestarted) {
+        wasPeriodRestarted = true;
+        startNanos = scheduler.getNanoTime();
+      }
       if (isThrottled) {
         wasThrottled = true;
         throttling.recordThrottling();
