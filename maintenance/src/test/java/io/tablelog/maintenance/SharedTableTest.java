@@ -125,6 +125,22 @@ class SharedTableTest extends WarehouseTest {
   }
 
   @Test
+  void purgesADueFileAlthoughStatementsReplaceTheOtherFilesDuringEveryCopy() {
+    appendFiles(0, 1, 10);
+    deleteRow(0);
+    Table later = openCatalog(Duration.ofDays(21)).loadTable("t");
+
+    for (int stepIndex = 0; stepIndex < 2; stepIndex++) {
+      appendFiles(0, 20, 1);
+      runStepWithPause(later, () -> engine.deleteRows(table, "id >= 10").commitWithoutBatchId());
+    }
+
+    assertThat(listFiles(0)).extracting(DataFile::getDeletedRowCount).containsOnly(0L);
+    expectedIds.removeIf(id -> id >= 10);
+    assertExpectedRows();
+  }
+
+  @Test
   void compactsOtherPartitionsWhileOneIsReserved() throws Exception {
     Compactor compactor = engine.createCompactor(table, DUE);
     growBatchLimit(compactor);

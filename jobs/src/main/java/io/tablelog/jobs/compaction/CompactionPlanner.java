@@ -51,9 +51,13 @@ record CompactionPlanner(
       remaining.removeIf(file -> excludedPaths.contains(file.getPhysicalPath()));
     }
     Instant idleTime = lastWriteTime.plus(idleTimeout);
+    // A group is abandoned if statements replace enough of its files, so maintenance keeps those
+    // whose purge is due apart from the others.
     List<FileGroup> compactions =
         switch (options.scope()) {
-          case DUE -> planCompactions(remaining, !idleTime.isAfter(now));
+          case DUE ->
+              planCompactions(
+                  Sets.filter(remaining, file -> !isPurgeDue(file)), !idleTime.isAfter(now));
           case SMALL_FILES -> planCompactions(remaining, true);
           case DUE_PURGES, DELETED_ROWS -> List.of();
           case ALL -> createGroups(packFiles(remaining));

@@ -289,6 +289,22 @@ class RowChangeJobTest {
     assertThat(table.getTable().getSnapshot().getRowCount()).isEqualTo(3);
   }
 
+  /** Each round outlasts its hold, because it waits for an append that the hold delays. */
+  @Test
+  void namesTheRemedyWhenNoRoundFitsInAHold() {
+    Job job =
+        createJob(
+            Merge.createUpsert(createRows(0, 3)),
+            RedoPolicy.DEFAULT
+                .withReservation(Duration.ofMillis(1))
+                .withMaxRoundCount(Integer.MAX_VALUE),
+            round -> table.appendRows(createRows(0, 1)));
+    assertThatThrownBy(job::commitWithoutBatchId)
+        .isInstanceOf(CommitConflictException.class)
+        .hasMessageContaining("Set a longer reservation");
+    assertThat(scanFiles()).extracting(DataFile::getLiveRowCount).containsOnly(1L);
+  }
+
   @Test
   void namesTheRemedyWhenItsOwnSourceKeepsChanging() {
     MergeEngine engine = table.createEngine(Merge.createUpsert(createRows(0, 3)), -1, 1000, true);
