@@ -14,10 +14,7 @@ import org.jspecify.annotations.Nullable;
  * second copy.
  */
 final class HedgedCall<T> {
-  /**
-   * No copy is sent after this time. Copies in flight run to the store's own timeout. A call that
-   * was denied a copy gets this time once more from its next failure, which may be that timeout.
-   */
+  /** No copy is sent after this time. Copies in flight run to the store's own timeout. */
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
 
   private static final Duration INITIAL_BACKOFF = Duration.ofMillis(10);
@@ -41,7 +38,7 @@ final class HedgedCall<T> {
 
   private long startNanos;
   private boolean wasCopyDenied;
-  private boolean wasPeriodRestarted;
+  private boolean canRestartPeriod;
   private int inFlightCount;
   private int chargedCopyCount;
   private Duration backoff = INITIAL_BACKOFF;
@@ -64,6 +61,14 @@ final class HedgedCall<T> {
     this.copyCost = HedgeBudget.computeCost(transferTime);
     this.request = request;
     this.startNanos = scheduler.getNanoTime();
+  }
+
+  /**
+   * A copy is the only retry of a request that times out. If one is denied, this lets the next
+   * failure start the retry period once more.
+   */
+  synchronized void allowPeriodRestart() {
+    canRestartPeriod = true;
   }
 
   CompletableFuture<T> startCall(int initialCopyCount) {
@@ -122,8 +127,8 @@ final class HedgedCall<T> {
     boolean isThrottled = failure instanceof ThrottledException;
     synchronized (this) {
       inFlightCount--;
-      if (wasCopyDenied && !wasPeriodRestarted) {
-        wasPeriodRestarted = true;
+      if (wasCopyDenied && canRestartPeriod) {
+        canRestartPeriod = false;
         startNanos = scheduler.getNanoTime();
       }
       if (isThrottled) {

@@ -50,7 +50,7 @@ public final class HedgingObjectStore implements ObjectStore {
 
   /**
    * Creates a store without that wait, for a caller that overwrites only keys for which an older
-   * value is safe.
+   * value is safe, and that itself repeats a request which has timed out.
    */
   public static HedgingObjectStore createUnordered(ObjectStore store, Scheduler scheduler) {
     return new HedgingObjectStore(store, scheduler, null);
@@ -215,8 +215,12 @@ public final class HedgingObjectStore implements ObjectStore {
 
   private <T> CompletableFuture<T> hedgeRequest(
       HedgeDelay delay, int byteCount, Supplier<CompletableFuture<T>> request) {
-    return new HedgedCall<>(scheduler, throttling, delay, estimateTransferTime(byteCount), request)
-        .startCall(initialCopyCount);
+    HedgedCall<T> call =
+        new HedgedCall<>(scheduler, throttling, delay, estimateTransferTime(byteCount), request);
+    if (pendingPuts != null) {
+      call.allowPeriodRestart();
+    }
+    return call.startCall(initialCopyCount);
   }
 
   private static CreateResult requireKnown(String key, CreateResult result) {

@@ -31,10 +31,13 @@ class HedgedCallTest {
     HedgeDelay delay = new HedgeDelay(0.9, Duration.ofMillis(100));
     Duration transferTime = HedgingObjectStore.estimateTransferTime(4 << 20);
     return Stream.generate(
-            () ->
-                new HedgedCall<>(scheduler, throttling, delay, transferTime, this::sendRequest)
-                    .startCall(1))
+            () -> new HedgedCall<>(scheduler, throttling, delay, transferTime, this::sendRequest))
         .limit(10)
+        .map(
+            call -> {
+              call.allowPeriodRestart();
+              return call.startCall(1);
+            })
         .toList();
   }
 
