@@ -28,7 +28,7 @@ final class DirectoryLister {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       if (attributes.isRegularFile()) {
-        identity.recordFile(path);
+        identity.recordFile(path, attributes.lastModifiedTime());
       }
       return Optional.of(attributes);
     } catch (NoSuchFileException e) {

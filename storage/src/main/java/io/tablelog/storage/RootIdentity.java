@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +16,17 @@ final class RootIdentity {
   private volatile @Nullable Observation observation;
 
   /** The device number is omitted, because it may change with each mount. */
-  private record Observation(Object rootInode, Path lastFile) {}
+  private record Observation(Object rootInode, Path lastFile, FileTime modificationTime) {}
 
   RootIdentity(Path root) {
     this.root = root;
   }
 
-  void recordFile(Path file) throws IOException {
+  void recordFile(Path file, FileTime modificationTime) throws IOException {
     checkUnchanged();
     Observation last = observation;
-    observation = new Observation(last == null ? readInode() : last.rootInode(), file);
+    observation =
+        new Observation(last == null ? readInode() : last.rootInode(), file, modificationTime);
   }
 
   void checkUnchanged() throws IOException {
@@ -32,14 +34,15 @@ final class RootIdentity {
     if (last == null || (Files.exists(root) && last.rootInode().equals(readInode()))) {
       return;
     }
-    // Some file systems do not keep inode numbers.
-    if (!Files.exists(last.lastFile())) {
+    // Some file systems do not keep inode numbers. Another table may have a file of the same name.
+    if (!Files.exists(last.lastFile())
+        || !Files.getLastModifiedTime(last.lastFile()).equals(last.modificationTime())) {
       throw new FileSystemException(
           root.toString(),
           null,
           "The directory is absent or was replaced; check that its volume is mounted");
     }
-    observation = new Observation(readInode(), last.lastFile());
+    observation = new Observation(readInode(), last.lastFile(), last.modificationTime());
   }
 
   private Object readInode() throws IOException {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +50,29 @@ class LocalObjectStoreTest extends ObjectStoreContract {
       Files.move(volume, root);
       assertThat(reader.createIfAbsent("next", new byte[1]).join()).isEqualTo(CreateResult.CREATED);
     }
+  }
+
+  /** A copy with equal attributes stands for a file system that does not keep inode numbers. */
+  @Test
+  void acceptsAnotherRootOnlyIfItHasTheSameFile() throws Exception {
+    store.putObject("key", new byte[] {1}).join();
+    Path root = temporaryDirectory.resolve("store");
+    Files.setLastModifiedTime(root.resolve("key"), FileTime.fromMillis(1000));
+    assertThat(store.getObject("key").join()).isPresent();
+    Path volume = Files.move(root, temporaryDirectory.resolve("volume"));
+    try (ObjectStore newProcess = createStore()) {
+      newProcess.putObject("key", new byte[] {2}).join();
+    }
+
+    assertThatThrownBy(store.createIfAbsent("next", new byte[1])::join)
+        .hasMessageContaining("mounted");
+
+    Files.copy(
+        volume.resolve("key"),
+        root.resolve("key"),
+        StandardCopyOption.REPLACE_EXISTING,
+        StandardCopyOption.COPY_ATTRIBUTES);
+    assertThat(store.getObject("key").join()).isPresent();
   }
 
   @Test
