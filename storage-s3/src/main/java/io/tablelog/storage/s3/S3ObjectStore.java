@@ -35,7 +35,10 @@ public final class S3ObjectStore implements ObjectStore {
   private final BlockingExecutor readExecutor =
       new BlockingExecutor("tablelog-s3-read", MAX_REQUEST_COUNT);
 
-  /** A commit must not wait behind a backlog of reads. */
+  private final BlockingExecutor putExecutor =
+      new BlockingExecutor("tablelog-s3-put", MAX_REQUEST_COUNT);
+
+  /** A commit must not wait behind a backlog of reads or uploads. */
   private final BlockingExecutor writeExecutor =
       new BlockingExecutor("tablelog-s3-write", MAX_REQUEST_COUNT);
 
@@ -112,7 +115,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, byte[] bytes) {
-    return writeExecutor.submitAction(() -> objects.putObject(resolveKey(key), bytes));
+    return putExecutor.submitAction(() -> objects.putObject(resolveKey(key), bytes));
   }
 
   @Override
@@ -195,6 +198,7 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public void close() {
     readExecutor.close();
+    putExecutor.close();
     writeExecutor.close();
     bulkExecutor.close();
     listingExecutor.close();

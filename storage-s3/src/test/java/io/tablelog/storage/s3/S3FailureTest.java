@@ -76,6 +76,27 @@ class S3FailureTest {
   }
 
   @Test
+  void sendsAConditionalWriteWhileMoreUploadsWaitThanThereAreThreads() throws Exception {
+    S3Settings settings =
+        createSettings(
+            startServer(
+                exchange -> {
+                  if (exchange.getRequestHeaders().containsKey("If-None-Match")) {
+                    sendError(exchange, 412, "PreconditionFailed");
+                  }
+                }));
+    try (ObjectStore store =
+        new S3ObjectStore(settings.withRequestTimeout(Duration.ofMinutes(5)), "bucket")) {
+      byte[] content = new byte[1 << 20];
+      var uploads = Stream.generate(() -> store.putObject("data", content)).limit(1030).toList();
+
+      assertThat(store.createIfAbsent("log", new byte[1]).get(1, TimeUnit.MINUTES))
+          .isEqualTo(CreateResult.ALREADY_EXISTS);
+      assertThat(uploads).noneMatch(CompletableFuture::isDone);
+    }
+  }
+
+  @Test
   void reportsUnknownOutcomeAfterOneDroppedConnection() throws IOException {
     ObjectStore store = openStore(startServer(HttpExchange::close));
     assertThat(store.createIfAbsent("key", new byte[1]).join()).isEqualTo(CreateResult.UNKNOWN);
