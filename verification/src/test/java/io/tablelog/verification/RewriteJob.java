@@ -220,15 +220,27 @@ class RewriteJob {
         : transaction.reserveRows(plan.filter().predicate(), RESERVATION);
   }
 
-  /** Gives an append the time to break the hold. Few random appends arrive within one. */
+  /**
+   * Gives an append the time to break the hold. Few random appends arrive within one. The next
+   * advance of the read version absorbs that append, so no conflict would reveal it.
+   */
   private CompletableFuture<Void> appendDuringHold() {
     Node node = table.client.node();
+    Row row = new Row(0, "a", 0);
+    CompletableFuture<Void> delay = node.completeAfter(FIRST_HOLD.dividedBy(2));
     Futures.observeOutcome(
-        table.appendRows(
-            BatchId.of("held-" + node.createUniqueId(), 0), List.of(new Row(0, "a", 0))),
-        committed -> {},
+        table.appendRows(BatchId.of("held-" + node.createUniqueId(), 0), List.of(row)),
+        committed ->
+            cluster.loop.checkInvariant(
+                delay.isDone()
+                    || plan.isCompaction()
+                    || !plan.filter().matchesRow(row)
+                    || cluster.model.getVersion(committed.version()).commitNanos()
+                        >= heldUntilNanos,
+                "an append landed during a hold",
+                committed),
         failure -> Failures.checkExpected(cluster.loop, failure));
-    return node.completeAfter(FIRST_HOLD.dividedBy(2));
+    return delay;
   }
 
   /** Checks that no blind append has broken the hold that the first refusal granted. */

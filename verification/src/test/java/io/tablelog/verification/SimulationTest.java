@@ -54,9 +54,12 @@ class SimulationTest {
     }
   }
 
-  /** Each of these seeds once failed after a quick restart that reset no connection. */
+  /**
+   * Each of these seeds once failed after a quick restart that reset no connection. Seed 214 fails
+   * if clients ignore the uptime.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {117, 172})
+  @ValueSource(longs = {117, 172, 214})
   void keepsItsThroughputOnOverloadSeedsThatFailed(long seed) {
     assertThatCode(new OverloadSimulation(seed, /* resetsConnections= */ false)::runSimulation)
         .doesNotThrowAnyException();
