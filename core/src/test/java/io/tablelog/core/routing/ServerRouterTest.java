@@ -521,6 +521,21 @@ class ServerRouterTest {
   }
 
   @Test
+  void staysOnACommitterWhosePingsTakeOverTwiceTheSilenceTimeout() {
+    servers.get(0).latency = Duration.ofMillis(550);
+    servers.get(0).pingLatency = Duration.ofMillis(450);
+    servers.get(1).redirectTo(addresses.get(0));
+
+    // Each false alarm doubles the silence timeout, and such pings need two.
+    assertThat(commitWithin(600)).isEqualTo(0);
+    assertThat(commitWithin(600)).isEqualTo(0);
+
+    servers.get(1).commits.clear();
+    assertThat(commitWithin(600)).isEqualTo(0);
+    assertThat(servers.get(1).commits).allMatch(copy -> copy.getUnreachableServersCount() == 0);
+  }
+
+  @Test
   void leavesACommitterFromWhichOnlyThisClientIsCutOff() {
     servers.get(0).paused = true;
     servers.get(1).redirectTo(addresses.get(0));
