@@ -17,6 +17,7 @@ import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.ReadChanges;
 import io.tablelog.promisecheck.history.RunSummary;
 import io.tablelog.promisecheck.workload.Conversions;
+import io.tablelog.promisecheck.workload.Purger;
 import io.tablelog.promisecheck.workload.Workload;
 import io.tablelog.storage.ListPage;
 import java.io.IOException;
@@ -50,11 +51,22 @@ final class HistoryRun {
       List<String> survivors;
       List<LogEntry> log = new ArrayList<>();
       try (LogArchiver archiver =
-          settings.erasure() ? LogArchiver.startCopying(deployment.openCatalog()) : null) {
+              settings.erasure() ? LogArchiver.startCopying(deployment.openCatalog()) : null;
+          Purger purger =
+              settings.erasure() ? new Purger(deployment.openCatalog(), historyDirectory) : null) {
         startWorkload(deployment, historyDirectory);
+        if (purger != null) {
+          purger.startPurging();
+        }
         faultCounts = FaultScheduler.injectFaults(deployment, settings);
         recoveryNanos = System.nanoTime();
+        if (purger != null) {
+          purger.requestStop();
+        }
         survivors = deployment.finishClients();
+        if (purger != null) {
+          purger.awaitStop();
+        }
         if (archiver != null) {
           log.addAll(archiver.finishCopying());
         }

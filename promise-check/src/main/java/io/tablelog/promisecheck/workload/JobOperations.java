@@ -3,16 +3,12 @@ package io.tablelog.promisecheck.workload;
 import com.google.common.base.Preconditions;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.engine.Verification;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Type;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.rewrite.RedoPolicy;
-import io.tablelog.maintenance.MaintenanceWorker;
-import io.tablelog.maintenance.PurgeResult;
-import io.tablelog.maintenance.WorkerSettings;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Digest;
 import io.tablelog.promisecheck.history.Outcome;
@@ -119,21 +115,7 @@ record JobOperations(Session session) {
   }
 
   Response purgeTable() {
-    return session.recordCall(
-        new RunTask(Task.PURGE),
-        () -> {
-          try (MaintenanceWorker worker =
-              new MaintenanceWorker(session.catalog, WorkerSettings.DEFAULT)) {
-            PurgeResult result =
-                worker.purgeTable(
-                    Workload.TABLE_NAME, Predicates.alwaysTrue(), Workload.CLEANUP_OPTIONS);
-            return result.complete()
-                ? Response.createResult(0, Digest.EMPTY)
-                : Response.createFailure(Outcome.INCOMPLETE_PURGE, 0, result.toString());
-          } catch (InterruptedException e) {
-            throw new AssertionError("Client threads are never interrupted", e);
-          }
-        });
+    return session.recordCall(new RunTask(Task.PURGE), () -> Purger.purgeTable(session.catalog));
   }
 
   Response verifyTable() {
