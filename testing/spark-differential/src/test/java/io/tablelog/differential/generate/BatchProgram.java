@@ -45,6 +45,7 @@ public final class BatchProgram implements Program {
 
   @Override
   public List<Step> generateSteps(SortedMap<String, TableState> states) {
+    timeTravel.recordStates(states);
     if (roundIndex++ > ROUND_COUNT) {
       return List.of();
     } else if (states.isEmpty()) {

@@ -5,9 +5,14 @@ import io.tablelog.differential.run.Step;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 
 /** Generates MERGE statements, with the target {@code t} and the source {@code s}. */
 final class Merges {
+  private static final String UNCONDITIONAL_DELETE = "\n  WHEN MATCHED THEN DELETE";
+
   private final Choices choices;
   private final Expressions expressions;
   private final Sources sources;
@@ -38,35 +43,59 @@ final class Merges {
     Join join = generateJoin(source, sources.generateQuery(source, tables));
     String filter =
         choices.drawChance(30) ? " AND " + expressions.generateCondition(joinScope) : "";
-    String clauses = "";
-    while (clauses.isEmpty()) {
-      int matchedCount = choices.pickValue(0, 1, 1, 2, 3);
-      // Without a MATCHED clause, several matches are unambiguous, and Tablelog accepts them.
-      // Delta does so only in a statement that has no NOT MATCHED BY SOURCE clause either.
-      boolean mayChangeUnmatchedRows = matchedCount > 0 || !join.mayMatchTwice();
-      clauses =
+    String matchedClauses = "";
+    String unmatchedClauses = "";
+    while (matchedClauses.isEmpty() && unmatchedClauses.isEmpty()) {
+      matchedClauses =
           generateClauses(
-                  "MATCHED",
-                  matchedCount,
-                  joinScope,
-                  () -> choices.drawChance(30) ? "UPDATE SET *" : generateChange(table, joinScope))
-              + generateClauses(
+              "MATCHED",
+              choices.pickValue(0, 1, 1, 2, 3),
+              joinScope,
+              () -> choices.drawChance(30) ? "UPDATE SET *" : generateChange(table, joinScope));
+      unmatchedClauses =
+          generateClauses(
                   "NOT MATCHED",
                   choices.pickValue(0, 1, 1, 2),
                   sourceScope,
                   () -> generateInsert(table, sourceScope))
               + generateClauses(
                   "NOT MATCHED BY SOURCE",
-                  mayChangeUnmatchedRows ? choices.pickValue(0, 0, 0, 1, 2) : 0,
+                  choices.pickValue(0, 0, 0, 1, 2),
                   targetScope,
                   () -> generateChange(table, targetScope));
     }
-    return Step.ofWrite(
-            join.mayMatchTwice() ? "MERGE with several matches" : "MERGE",
-            table.name(),
-            "MERGE INTO %s t USING (%s) s ON %s%s%s"
-                .formatted(table.name(), join.source(), join.condition(), filter, clauses))
-        .allowRefusalIf(join.mayMatchTwice());
+    String joinedSource = "(%s) s ON %s%s".formatted(join.source(), join.condition(), filter);
+    String prefix = "MERGE INTO %s t USING %s".formatted(table.name(), joinedSource);
+    Step step = Step.ofWrite("MERGE", table.name(), prefix + matchedClauses + unmatchedClauses);
+    if (!join.mayMatchTwice()) {
+      return step;
+    } else if (matchedClauses.isEmpty() && unmatchedClauses.contains("BY SOURCE")) {
+      return step.withFeature("MERGE with several matches and no MATCHED clause")
+          .withReference(
+              createReinsertingReference(
+                  table.name(), joinedSource, prefix + UNCONDITIONAL_DELETE + unmatchedClauses));
+    }
+    return step.withFeature("MERGE with several matches")
+        .allowRefusalIf(!matchedClauses.isEmpty() && !matchedClauses.equals(UNCONDITIONAL_DELETE));
+  }
+
+  /**
+   * Beside NOT MATCHED BY SOURCE, Delta accepts several matches only if it deletes the matched
+   * rows. This reference therefore runs {@code deletingMerge}, and inserts those rows again.
+   */
+  private static Action createReinsertingReference(
+      String table, String joinedSource, String deletingMerge) {
+    return Action.ofCommand(
+        deletingMerge + "; INSERT INTO " + table + " <the matched rows>",
+        engine -> {
+          SparkSession session = engine.getSession();
+          Dataset<Row> matchedRows =
+              session
+                  .sql("SELECT t.* FROM %s t LEFT SEMI JOIN %s".formatted(table, joinedSource))
+                  .localCheckpoint();
+          session.sql(deletingMerge);
+          matchedRows.write().insertInto(table);
+        });
   }
 
   private Join generateJoin(TableLayout table, String source) {

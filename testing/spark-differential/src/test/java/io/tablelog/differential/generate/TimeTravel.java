@@ -3,12 +3,15 @@ package io.tablelog.differential.generate;
 import io.tablelog.differential.run.Action;
 import io.tablelog.differential.run.Rows;
 import io.tablelog.differential.run.Step;
+import io.tablelog.differential.run.TableState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.DataType;
 
 /** Generates reads of earlier versions, whose numbers each engine keeps in session settings. */
 final class TimeTravel {
@@ -19,6 +22,8 @@ final class TimeTravel {
   private final Expressions expressions;
   private final List<Bookmark> bookmarks = new ArrayList<>();
   private final Set<Bookmark> replacedBookmarks = new HashSet<>();
+  private final Set<String> replacedTables = new HashSet<>();
+  private Map<String, TableState> previousStates = Map.of();
   private int bookmarkCount;
 
   private record Bookmark(TableLayout table, String versionKey, String timeKey) {}
@@ -36,11 +41,32 @@ final class TimeTravel {
     bookmarks.removeIf(bookmark -> bookmark.table().name().equals(table));
   }
 
-  /** A replacement with another layout ends the history, so earlier versions may be refused. */
   void recordReplacement(String table) {
-    bookmarks.stream()
-        .filter(bookmark -> bookmark.table().name().equals(table))
-        .forEach(replacedBookmarks::add);
+    replacedTables.add(table);
+  }
+
+  /**
+   * Takes the states before a round. Only a replacement that changed the layout ends the history,
+   * so that earlier versions may be refused.
+   */
+  void recordStates(Map<String, TableState> states) {
+    for (Bookmark bookmark : bookmarks) {
+      String table = bookmark.table().name();
+      if (replacedTables.contains(table)
+          && !(previousStates.containsKey(table)
+              && hasSameLayout(previousStates.get(table), states.get(table)))) {
+        replacedBookmarks.add(bookmark);
+      }
+    }
+    replacedTables.clear();
+    previousStates = Map.copyOf(states);
+  }
+
+  private static boolean hasSameLayout(TableState before, TableState after) {
+    return before.partitionColumns().equals(after.partitionColumns())
+        && before.schema().catalogString().equals(after.schema().catalogString())
+        && DataType.equalsStructurally(
+            before.schema(), after.schema(), /* ignoreNullability= */ false);
   }
 
   Step addBookmark(TableLayout table) {
