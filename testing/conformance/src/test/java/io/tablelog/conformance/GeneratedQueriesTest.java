@@ -25,7 +25,7 @@ class GeneratedQueriesTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("conformance.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("conformance.seedCount", 2));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("conformance.seedCount", 4));
   }
 
   @ParameterizedTest(name = "seed {0}")
