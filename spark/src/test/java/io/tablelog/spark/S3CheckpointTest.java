@@ -11,7 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager;
@@ -97,6 +99,35 @@ class S3CheckpointTest extends StreamFixture {
     createS3Writer(readInput()).toTable("output").awaitTermination();
 
     assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void fencesADriverBeforeItRunsAMicroBatchWhoseEntryWasPurged() {
+    CheckpointFileManager successor =
+        CheckpointFileManager.create(
+            new Path(checkpoint, "offsets"), spark.sessionState().newHadoopConf());
+    List<Long> batchIds = new CopyOnWriteArrayList<>();
+    VoidFunction2<Dataset<Row>, Long> runSuccessor =
+        (rows, batchId) -> {
+          batchIds.add(batchId);
+          assertThat(batchId).isZero();
+          runSql("INSERT INTO input VALUES (4, 'a')");
+          for (String entry : List.of("offsets/1", "offsets/2")) {
+            successor.createAtomic(new Path(checkpoint, entry), false).close();
+          }
+          successor.delete(new Path(checkpoint, "offsets/1"));
+        };
+
+    assertThatThrownBy(
+            () ->
+                createS3Writer(readInput())
+                    .trigger(Trigger.ProcessingTime(0))
+                    .foreachBatch(runSuccessor)
+                    .start()
+                    .awaitTermination())
+        .hasMessageContaining("Multiple streaming queries are concurrently using")
+        .hasStackTraceContaining("Another run of the query has taken over");
+    assertThat(batchIds).containsExactly(0L);
   }
 
   @Test

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.tablelog.cli.framework.Processes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 
 /** A Spark application that runs a stream for each of its writers. */
 final class SparkStreams implements FaultTarget {
+  /** Spark logs this after it has written a micro-batch's offset entry, and before it runs it. */
+  private static final Pattern BATCH_START =
+      Pattern.compile("Committed offsets for batch (\\d+)\\.");
+
   private final SparkApplication application;
   private final SparkCheckpoints checkpoints;
   private final List<String> writers;
@@ -51,15 +58,31 @@ final class SparkStreams implements FaultTarget {
           () -> checkpoints.readBatchIds(writer).getMin() > nextBatchIds.get(writer));
       assertThat(checkpoints.listOffsetLog(writer)).contains(".tablelog-epoch-2");
     }
+    int startedCount = listStartedBatchIds(paused).size();
     Processes.sendSignal(paused.process().toHandle(), "CONT");
     assertThat(paused.process().waitFor())
         .as("the exit code; see %s", paused.logFile())
         .isNotZero();
+    assertThat(listStartedBatchIds(paused).stream().skip(startedCount))
+        .as("the micro-batches that the resumed driver started; see %s", paused.logFile())
+        .allMatch(
+            batchId -> nextBatchIds.containsValue(batchId + 1), "had its entry before the pause");
     System.out.printf("A driver failed after its entries were deleted: %s%n", paused.logFile());
+  }
+
+  private static List<Long> listStartedBatchIds(ChildProcess driver) throws IOException {
+    return BATCH_START
+        .matcher(Files.readString(driver.logFile(), StandardCharsets.ISO_8859_1))
+        .results()
+        .map(match -> Long.parseLong(match.group(1)))
+        .toList();
   }
 
   @Override
   public void awaitCompletion() throws Exception {
     application.awaitCompletion();
+    assertThat(application.drivers().getCopies())
+        .as("the drivers, of which one must have logged \"%s\"", BATCH_START)
+        .anySatisfy(driver -> assertThat(listStartedBatchIds(driver)).isNotEmpty());
   }
 }
