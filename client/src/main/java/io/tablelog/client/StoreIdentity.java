@@ -3,9 +3,6 @@ package io.tablelog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tablelog.core.file.DeletionVector;
-import io.tablelog.core.file.FileList;
-import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
@@ -72,11 +69,11 @@ final class StoreIdentity {
       }
       if (refersToObjects(record)) {
         return checkStore(connection, request.getTable(), context)
-            .thenCompose(unused -> sendWithCheck(request, findNewKey(record), context));
+            .thenCompose(unused -> sendWithCheck(request, /* checksObjects= */ true, context));
       }
       // The comparison overlaps the uploads. If it fails, the commit repeats it.
       return record.hasOpenLease()
-          ? sendWithCheck(request, "", context)
+          ? sendWithCheck(request, /* checksObjects= */ false, context)
           : connection.sendRequest(request, context);
     }
 
@@ -86,13 +83,16 @@ final class StoreIdentity {
     }
 
     /**
-     * A server on a fresh copy of the store has the same log, so an unverified one looks up {@code
-     * key}.
+     * A server on a fresh copy of the store has the same log, so an unverified one looks up the
+     * request's objects.
      */
     private <R> CompletableFuture<R> sendWithCheck(
-        TableRequest<R> request, String key, RequestContext context) {
+        TableRequest<R> request, boolean checksObjects, RequestContext context) {
       StoreCheck check =
-          StoreCheck.newBuilder().setKey(key).setVerifiedInstanceId(verifiedInstanceId).build();
+          StoreCheck.newBuilder()
+              .setChecksObjects(checksObjects)
+              .setVerifiedInstanceId(verifiedInstanceId)
+              .build();
       return connection
           .sendRequest(
               request.editCommit(commit -> commit.toBuilder().setStoreCheck(check).build()),
@@ -100,9 +100,10 @@ final class StoreIdentity {
           .thenCompose(
               response -> {
                 CommitResponse outcome = (CommitResponse) response;
-                if (outcome.getLacksCheckedKey()) {
-                  return requireAbsentKey(request.getTable() + "/" + key)
-                      .thenCompose(unused -> sendWithCheck(request, "", context));
+                if (outcome.hasMissingKey()) {
+                  return requireAbsentKey(request.getTable() + "/" + outcome.getMissingKey())
+                      .thenCompose(
+                          unused -> sendWithCheck(request, /* checksObjects= */ false, context));
                 }
                 if (outcome.hasAccepted() && !outcome.getAccepted().getDuplicate()) {
                   startVerification(request.getTable(), outcome.getServerInstanceId());
@@ -172,21 +173,6 @@ final class StoreIdentity {
         || record.hasPublishCheckpoint()
         || record.hasMarkLease()
         || record.hasPublishExport();
-  }
-
-  /** Returns the key of an object that was stored for {@code record}, or an empty string. */
-  private static String findNewKey(LogRecord record) {
-    FileSet added = record.getEntry().getData().getAdded();
-    return added.getPartsCount() > 0
-        ? added.getParts(0).getKey()
-        : FileList.wrapTrusted(added.getInlineFiles().toByteArray()).stream()
-            .findFirst()
-            .map(
-                file ->
-                    file.findDeletionVector()
-                        .map(DeletionVector::path)
-                        .orElse(file.getPhysicalPath()))
-            .orElse("");
   }
 
   /**

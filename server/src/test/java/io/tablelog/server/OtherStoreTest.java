@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +90,23 @@ class OtherStoreTest extends ServerFixture {
     }
 
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(hasMoved ? 1 : 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deniesABatchOfWhichAMovedServerHasOnlyTheFirstFile(int copiedIndex) throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    appendBatch(table, "loader", 1);
+    Append append = closeLater(table.beginAppend());
+    DataFile first = List.of(writeFile(table, append), writeFile(table, append)).get(copiedIndex);
+    server.close();
+    ObjectStore copy = createOtherStore(/* isCopy= */ true);
+    copy.putObject(TABLE + "/" + first.getPath(), new byte[0]).join();
+    startServer(configureServer().setPort(server.getPort()).setObjectStore(copy));
+
+    assertThatThrownBy(append::commitWithoutBatchId).hasStackTraceContaining("another store");
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
   }
 
   private ObjectStore createOtherStore(boolean isCopy) {

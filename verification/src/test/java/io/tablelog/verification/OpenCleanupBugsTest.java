@@ -6,8 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.service.TableService;
 import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
@@ -40,22 +38,5 @@ class OpenCleanupBugsTest extends ScenarioTest {
         "known-k03-lost-baseline-loses-table", () -> assertThat(repair).isCompleted());
     lostObjects.forEach(
         (key, bytes) -> storage.objects.putObject(StoredTable.PREFIX + key, bytes).join());
-  }
-
-  @Test
-  void opensNoLeaseForACopyThatArrivesAfterTheRelease() throws Exception {
-    TableService committer = startClient().service();
-    CommitRequest.Builder opening = CommitRequest.newBuilder().setTable(Cluster.TABLE);
-    opening.getLeaseHolderBuilder().setRequestId(1);
-    opening.getRecordBuilder().getOpenLeaseBuilder().setTimeoutMs(60_000);
-    long leaseId =
-        loop.awaitResult(committer.submitCommit(opening.build())).getAccepted().getLeaseId();
-    loop.awaitResult(openTable().table.releaseLease(leaseId));
-
-    loop.awaitResult(committer.submitCommit(opening.build()));
-
-    KnownBugs.expectFailure(
-        "stress-failover-leaks-pinning-lease",
-        () -> assertThat(model.protection.countOpenLeases()).isZero());
   }
 }

@@ -12,11 +12,12 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.InboxOffer;
 import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
-import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
@@ -27,6 +28,7 @@ import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.LeaseHolders;
@@ -41,6 +43,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,10 +74,11 @@ final class Round {
   private final StateTransition transition;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
-  private final List<Lease> openedLeases = new ArrayList<>();
+
   private final Map<BatchName, BatchRecord> acceptedBatches = new HashMap<>();
   private final Map<Long, InboxReceipt> receipts = new LinkedHashMap<>();
   private final List<PendingCommit> localCommits = new ArrayList<>();
+  private final Supplier<Map<Long, Long>> leaseIdsByRequestId;
   private int byteCount;
 
   Round(
@@ -87,6 +91,7 @@ final class Round {
     this.batches = batches;
     this.reservations = reservations;
     this.log = log;
+    leaseIdsByRequestId = LazyValues.memoizeResult(() -> RecentOpenings.findLeaseIds(state, log));
     long aheadMs = state.position().timestampMs() - wallTimeMs;
     long timestampMs =
         aheadMs > 0 && aheadMs <= MAXIMUM_CLOCK_CORRECTION_MS ? wallTimeMs + aheadMs : wallTimeMs;
@@ -361,27 +366,47 @@ final class Round {
       addRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT).build());
     }
     if (requested.hasOpenLease()) {
-      Optional<Lease> opened =
-          LeaseHolders.findOpenedLease(
-              request.getLeaseHolder(), Iterables.concat(state.getLeases().values(), openedLeases));
-      if (opened.isPresent()) {
-        return new Decision.AcceptedControlRecord(opened.get().getId());
-      }
-
-      TableFormat format = transition.getHeader().getFormat();
-      addRecord(
-          LeaseHolders.createOpenRecord(
-              requested.getOpenLease(), request.getLeaseHolder(), format));
-      long leaseId = LeaseIds.getLastId(transition.getHeader());
-      openedLeases.add(requireNonNull(transition.findLease(leaseId)));
-      return new Decision.AcceptedControlRecord(leaseId);
+      return openLease(request.getLeaseHolder(), requested.getOpenLease());
     }
+
     Decision answer = null;
     for (LogRecord record :
         CompoundCommits.listRecords(request, requested, transition.getHeader().getVersion())) {
       answer = acceptRecord(record, commit.rowIds());
     }
     return requireNonNull(answer);
+  }
+
+  private Decision openLease(LeaseHolder holder, OpenLease requested) {
+    Optional<Lease> opened = LeaseHolders.findOpenedLease(holder, state.getLeases().values());
+    Long earlierId =
+        holder.getRequestId() == 0
+            ? null
+            : leaseIdsByRequestId
+                .get()
+                .getOrDefault(holder.getRequestId(), opened.map(Lease::getId).orElse(null));
+    if (earlierId != null) {
+      Lease earlier = transition.findLease(earlierId);
+      if (earlier == null) {
+        return Decision.refuseCommit(
+            Refusals.createRefusal(
+                Refusal.Reason.LEASE_CLOSED,
+                "Another copy of the request opened leaseId=%d, which is closed",
+                earlierId));
+      }
+      if (earlier.getMarkedSequence() == 0) {
+        return new Decision.AcceptedControlRecord(earlierId);
+      }
+    }
+
+    OpenLease logged =
+        transition.getHeader().hasFormat()
+            ? requested
+            : requested.toBuilder().setRequestId(holder.getRequestId()).build();
+    addRecord(LeaseHolders.createOpenRecord(logged, holder, transition.getHeader().getFormat()));
+    long leaseId = LeaseIds.getLastId(transition.getHeader());
+    leaseIdsByRequestId.get().put(holder.getRequestId(), leaseId);
+    return new Decision.AcceptedControlRecord(leaseId);
   }
 
   private Decision acceptRecord(LogRecord requested, RowIdAssignment rowIds) {

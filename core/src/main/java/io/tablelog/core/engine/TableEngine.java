@@ -3,7 +3,6 @@ package io.tablelog.core.engine;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
 import io.tablelog.core.commit.HistoryChecker;
-import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
@@ -134,26 +133,22 @@ public final class TableEngine implements TableBackend {
     if (!request.hasStoreCheck()) {
       return decideCommit(request, context);
     }
-    return lacksCheckedKey(request.getStoreCheck())
+    return findMissingKey(request)
         .thenCompose(
-            lacksKey ->
-                lacksKey
+            missingKey ->
+                missingKey.isPresent()
                     ? CompletableFuture.completedFuture(
-                        CommitResponse.newBuilder().setLacksCheckedKey(true).build())
+                        CommitResponse.newBuilder().setMissingKey(missingKey.get()).build())
                     : decideCommit(request.toBuilder().clearStoreCheck().build(), context))
         .thenApply(
             response -> response.toBuilder().setServerInstanceId(resources.instanceId()).build());
   }
 
-  /** A storage error, such as a role that may not read data files, is no evidence. */
-  private CompletableFuture<Boolean> lacksCheckedKey(StoreCheck check) {
-    return check.getVerifiedInstanceId() == resources.instanceId()
-            || Upload.parseKey(check.getKey()).isEmpty()
-        ? CompletableFuture.completedFuture(false)
-        : store
-            .headObject(check.getKey())
-            .thenApply(Optional::isEmpty)
-            .exceptionally(failure -> false);
+  private CompletableFuture<Optional<String>> findMissingKey(CommitRequest request) {
+    StoreCheck check = request.getStoreCheck();
+    return check.getChecksObjects() && check.getVerifiedInstanceId() != resources.instanceId()
+        ? AddedObjects.findMissingKey(store, request.getRecord().getEntry().getData().getAdded())
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   private CompletableFuture<CommitResponse> decideCommit(

@@ -9,6 +9,7 @@ import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
@@ -39,11 +40,19 @@ public record LeaseTarget(
         alreadyClosed -> completedFuture(null));
   }
 
+  /** Sends a new request if the lease of this one closes before a response arrives. */
   CompletableFuture<Accepted> openLease(OpenLease lease, LeaseHolder holder) {
-    return sendRequest(
-        CommitRequest.newBuilder()
-            .setRecord(LogRecord.newBuilder().setOpenLease(lease))
-            .setLeaseHolder(holder));
+    return Futures.recoverFailure(
+        sendRequest(
+            CommitRequest.newBuilder()
+                .setRecord(LogRecord.newBuilder().setOpenLease(lease))
+                .setLeaseHolder(holder)),
+        RefusalException.class,
+        refused ->
+            refused.getRefusal().getReason() == Refusal.Reason.LEASE_CLOSED
+                ? openLease(
+                    lease, holder.toBuilder().setRequestId(scheduler.nextRandomLong()).build())
+                : CompletableFuture.failedFuture(refused));
   }
 
   CompletableFuture<Accepted> commitRecord(LogRecord.Builder record) {

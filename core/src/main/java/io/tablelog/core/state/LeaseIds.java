@@ -25,7 +25,11 @@ public final class LeaseIds {
 
   /** Returns the id of the newest lease that {@code header} has opened, or 0 if there is none. */
   public static long getLastId(TableHeaderOrBuilder header) {
-    long ordinal = header.getOpenedLeaseCount();
+    return getId(header, header.getOpenedLeaseCount());
+  }
+
+  /** Returns the id of the lease with {@code ordinal}, which {@code header} has opened. */
+  public static long getId(TableHeaderOrBuilder header, long ordinal) {
     return ordinal <= countConsecutiveIds(header) ? ordinal : scatterOrdinal(ordinal);
   }
 

@@ -168,7 +168,7 @@ public final class ServerMetrics {
         switch (response.getOutcomeCase()) {
           case ACCEPTED -> response.getAccepted().getDuplicate() ? "duplicate" : "committed";
           case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
-          case RETRY_AFTER_MS, LACKS_CHECKED_KEY -> "delayed";
+          case RETRY_AFTER_MS, MISSING_KEY -> "delayed";
           case PREVIEW -> "previewed";
           case REDIRECT_ADDRESS, LACKS_ENFORCEMENT, OUTCOME_NOT_SET -> "redirected";
         };
