@@ -7,6 +7,6 @@
   Names and uids alone would have given one id to all instances of a program that read different topics. Twelve SQL queries on Kafka, file and generator sources
   had twelve ids, each equal in two JVMs at different parallelism (Flink 2.3.0, planned but not run).
 - **Remains:** A job that commits once appends in each run, as Spark's `INSERT` does. Nothing tells its rerun from a second, equal statement, or from a reload after
-  a delete, so a refusal by the rows' digest was not built. Nor is a job recognized that an earlier release started, or whose serialized operators have changed.
+  a delete, so a refusal by the rows' digest was not built. Nor is a job recognized that has only written with an earlier release, or whose serialized operators have changed since its last run.
 - **Cost:** A job with checkpoints that is started anew on purpose needs a new `writer-id`.
 - **Test:** `RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch`, and `SqlTest.refusesABlindRerunOfAJobWithCheckpoints`.

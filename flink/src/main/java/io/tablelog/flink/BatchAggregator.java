@@ -49,6 +49,7 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private transient @Nullable BatchSequence batches;
   private transient @Nullable StateRecovery recovery;
   private transient @Nullable LeaseRenewal renewal;
+  private transient @Nullable DerivedWriter writerWithoutAlias;
   private transient long lastCheckpointId;
   private transient boolean isFinished;
 
@@ -80,8 +81,13 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
             .withWriterOperator(writerOperatorId);
     recovery = new StateRecovery(client.table(), settings, runId);
     SinkState previous = Iterables.getOnlyElement(getStoredState().get(), null);
-    if (previous == null && derivedWriterId != null) {
-      previous = recovery.createStateAfterFormerRuns(derivedWriterId);
+    if (derivedWriterId != null) {
+      DerivedWriter writer = new DerivedWriter(client.table(), settings, derivedWriterId);
+      if (previous == null) {
+        previous = writer.startWithoutState(runId);
+      } else {
+        writerWithoutAlias = writer;
+      }
     }
     batches = new BatchSequence(settings, recovery.recoverState(previous));
     renewal = new LeaseRenewal(client.table(), settings.leaseTimeout(), lease -> false);
@@ -148,6 +154,10 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     }
     if (finished.stream().anyMatch(batch -> !batch.content().files().isEmpty())) {
       checkSchema();
+      if (writerWithoutAlias != null) {
+        writerWithoutAlias.recordAlias(requireNonNull(batches).getState().nextBatch().writerId());
+        writerWithoutAlias = null;
+      }
     }
     int count = finished.size();
     output.collect(

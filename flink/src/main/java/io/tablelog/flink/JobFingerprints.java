@@ -17,6 +17,7 @@ import org.apache.flink.streaming.api.transformations.BroadcastStateTransformati
 import org.apache.flink.streaming.api.transformations.KeyedBroadcastStateTransformation;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.ReduceTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.streaming.api.transformations.TwoInputTransformation;
@@ -46,7 +47,10 @@ final class JobFingerprints {
       output.writeObject(
           new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap()));
       for (Transformation<?> node : writer.getInputs().get(0).getTransitivePredecessors()) {
-        output.writeObject(getLogic(node));
+        // Whether the SQL sink adds an exchange depends on the parallelism.
+        if (!(node instanceof PartitionTransformation)) {
+          output.writeObject(getLogic(node));
+        }
         // A bounded Kafka source has the same class for the offsets at which it ends.
         if (output.hasLiveInputClass
             && node instanceof WithBoundedness source

@@ -9,7 +9,6 @@ import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Compares restored state with the table, before an attempt of the job writes a batch. */
@@ -51,45 +50,6 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
   private SinkState createInitialState() {
     String writerId = requireNonNullElse(settings.writerId(), "flink-" + runId.text());
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, 0), List.of());
-  }
-
-  /**
-   * Starts a job without state under the {@code writerId} that all of its runs share. It continues
-   * their numbers, so that its first batch makes their state outdated, and stops one that still
-   * runs.
-   */
-  SinkState createStateAfterFormerRuns(String writerId) {
-    long batchNumber = 0;
-    CommittedBatch last = table.findLastBatch(writerId).orElse(null);
-    if (last != null) {
-      if (table.getSnapshot().getRowCount() > 0
-          && !areBatchesUndone(writerId, 0, last.batch().batchNumber())) {
-        throw createPermanentFailure(
-            ("The same job has written to %s up to version %d, as writerId=%s, and a start without its state could write its input again."
-                    + " Restore its latest checkpoint or savepoint; if it has finished, its rows are all there. For other input, or after"
-                    + " removing its rows, set a new writer-id (setWriterId)")
-                .formatted(settings.connection(), last.version(), writerId));
-      }
-      batchNumber = last.batch().batchNumber() + 1;
-    }
-    return new SinkState(settings.tableId(), runId, BatchId.of(writerId, batchNumber), List.of());
-  }
-
-  /** A restore that has undone two batches has also undone those between them. */
-  private boolean areBatchesUndone(String writerId, long firstNumber, long lastNumber) {
-    OptionalLong firstRestore = findUndoingRestore(BatchId.of(writerId, firstNumber));
-    OptionalLong lastRestore = findUndoingRestore(BatchId.of(writerId, lastNumber));
-    if (firstRestore.isEmpty() || lastRestore.isEmpty()) {
-      return false;
-    }
-    long middleNumber = (firstNumber + lastNumber) / 2;
-    return firstRestore.equals(lastRestore)
-        || (areBatchesUndone(writerId, firstNumber, middleNumber)
-            && areBatchesUndone(writerId, middleNumber + 1, lastNumber));
-  }
-
-  private OptionalLong findUndoingRestore(BatchId batch) {
-    return table.findUndoingRestore(table.findBatch(batch).orElseThrow().version());
   }
 
   /** The sources continue after the batches before {@code nextBatch}, so the table needs them. */

@@ -4,14 +4,23 @@ import static io.tablelog.flink.SequenceJob.FREQUENT_CHECKPOINTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.testing.KnownBugs;
+import java.util.List;
+import java.util.Map;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.lib.NumberSequenceSource;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.core.fs.Path;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
@@ -97,16 +106,20 @@ class RerunTest extends SequenceJobFixture {
     assertThat(queryTable("t", "tag")).hasSize(4).containsOnly("first");
   }
 
-  /** Writes four ids from {@code firstId} on, in several checkpoints. */
   @SuppressWarnings("unchecked") // RateLimiterStrategy has no type parameter in Flink 1.20.
+  private static DataStream<Long> generateIds(StreamExecutionEnvironment environment, long count) {
+    return environment.fromSource(
+        new DataGeneratorSource<Long>(
+            id -> id, count, RateLimiterStrategy.perCheckpoint(2), Types.LONG),
+        WatermarkStrategy.noWatermarks(),
+        "ids");
+  }
+
+  /** Writes four ids from {@code firstId} on, in several checkpoints. */
   private void runWithCheckpoints(TablelogSink.Builder sink, long firstId, int parallelism)
       throws Exception {
     var environment = createEnvironment(FREQUENT_CHECKPOINTS).setParallelism(parallelism);
-    DataGeneratorSource<Long> source =
-        new DataGeneratorSource<Long>(
-            id -> id, 4, RateLimiterStrategy.perCheckpoint(2), Types.LONG);
-    environment
-        .fromSource(source, WatermarkStrategy.noWatermarks(), "ids")
+    generateIds(environment, 4)
         .map(id -> Row.of(firstId + id, "a"), ROW_TYPE)
         .sinkTo(sink.build())
         .uid("sink");
@@ -127,7 +140,8 @@ class RerunTest extends SequenceJobFixture {
       long versionBeforeRun = table.getSnapshot().getVersion();
       runWithCheckpoints(createSink(), 4, 2);
       assertRerunRefused(4);
-      table.restoreVersion(versionBeforeRun + 1);
+      // A later run starts with an empty batch.
+      table.restoreVersion(versionBeforeRun + 1 + runIndex);
       assertRerunRefused(4);
       table.restoreVersion(versionBeforeRun);
     }
@@ -159,5 +173,95 @@ class RerunTest extends SequenceJobFixture {
     DataStream<String> lines = environment.socketTextStream("127.0.0.1", 1).map(String::strip);
 
     assertThat(JobFingerprints.computeFingerprint(lines, lines.getTransformation())).isEmpty();
+  }
+
+  @Test
+  void acceptsTheStateOfARunThatStartedAfterARestore() throws Exception {
+    runWithCheckpoints(createSink(), 0, 2);
+    table.restoreVersion(1);
+    long versionBeforeRun = table.getSnapshot().getVersion();
+    runWithCheckpoints(createSink(), 0, 2);
+    BatchId firstBatch =
+        Iterables.find(
+                table.readHistory(versionBeforeRun, table.getSnapshot().getVersion()),
+                entry -> entry.added().fileCount() > 0)
+            .batch();
+    SinkState saved = new SinkState(table.getId(), new RunId("saved"), firstBatch, List.of());
+    SinkSettings settings = createSink().setWriterId("resumed").loadSettings();
+
+    assertThat(
+            new StateRecovery(table, settings, new RunId("resumed"))
+                .recoverState(saved)
+                .nextBatch())
+        .isEqualTo(firstBatch);
+  }
+
+  private JobClient startEndlessJob(String tag, Map<String, String> settings) throws Exception {
+    var environment = createEnvironment(settings).enableCheckpointing(50);
+    long rowCount = table.getSnapshot().getRowCount();
+    generateIds(environment, Integer.MAX_VALUE)
+        .map(id -> Row.of(id, tag), ROW_TYPE)
+        .sinkTo(createSink().build())
+        .uid("sink");
+    JobClient job = environment.executeAsync();
+    var result = job.getJobExecutionResult();
+    waitUntil(() -> result.isDone() || table.getSnapshot().getRowCount() > rowCount);
+    var unused = result.getNow(null);
+    return job;
+  }
+
+  @Test
+  void refusesAStartWithoutStateOfAJobThatWasChangedAtASavepoint() throws Exception {
+    String savepoint = stopJob(startEndlessJob("old", Map.of()));
+    stopJob(startEndlessJob("new", Map.of("execution.state-recovery.path", savepoint)));
+
+    assertThatThrownBy(() -> startEndlessJob("new", Map.of()))
+        .hasStackTraceContaining("The same job has written");
+  }
+
+  private String stopJob(JobClient job) throws Exception {
+    return job.stopWithSavepoint(false, directory.toUri().toString(), SavepointFormatType.CANONICAL)
+        .get();
+  }
+
+  @Test
+  void comparesNoExchanges() {
+    DataStream<Long> ids = createEnvironment(Map.of()).fromSequence(0, 1);
+
+    assertThat(
+            JobFingerprints.computeFingerprint(
+                ids, ids.rebalance().map(id -> id).getTransformation()))
+        .isPresent()
+        .isEqualTo(JobFingerprints.computeFingerprint(ids, ids.map(id -> id).getTransformation()));
+  }
+
+  /** Has its partition directories in the same form as the source of a SQL filesystem table. */
+  private static final class DirectorySource extends NumberSequenceSource {
+    private static final long serialVersionUID = 1;
+    final Path[] inputPaths;
+
+    DirectorySource(Path... inputPaths) {
+      super(0, 1);
+      this.inputPaths = inputPaths;
+    }
+
+    String computeFingerprint() {
+      DataStream<Long> ids =
+          createEnvironment(Map.of())
+              .fromSource(this, WatermarkStrategy.noWatermarks(), inputPaths[0].getName());
+      return JobFingerprints.computeFingerprint(ids, ids.map(id -> id).getTransformation())
+          .orElseThrow();
+    }
+  }
+
+  @Test
+  void recognizesAFileSourceWithAnotherPartition() throws Exception {
+    String expected = new DirectorySource(new Path("/s/d=1")).computeFingerprint();
+
+    String actual =
+        new DirectorySource(new Path("/s/d=1"), new Path("/s/d=2")).computeFingerprint();
+
+    KnownBugs.expectFailure(
+        "flink-same-sql-gets-other-fingerprint", () -> assertThat(actual).isEqualTo(expected));
   }
 }

@@ -1,0 +1,103 @@
+package io.tablelog.flink;
+
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.BatchReusedException;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.Table;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** The writer id that a job's fingerprint gives to each of its starts without state. */
+record DerivedWriter(Table table, SinkSettings settings, String writerId) {
+  private static final String RESTART_SOURCE_ID = "flink-restart";
+
+  /**
+   * Fails the job if the table may have rows of its former runs. Otherwise an empty batch after
+   * theirs makes their state outdated, and gives this run a predecessor that no restore has undone.
+   */
+  SinkState startWithoutState(RunId runId) {
+    listAliases().forEach(alias -> table.findLastBatch(alias).ifPresent(this::checkRowsRemoved));
+    long batchNumber = 0;
+    CommittedBatch last = table.findLastBatch(writerId).orElse(null);
+    if (last != null) {
+      checkRowsRemoved(last);
+      batchNumber = last.batch().batchNumber() + 1;
+      if (!isRestart(last) || table.findUndoingRestore(last.version()).isPresent()) {
+        commitEmptyBatch(BatchId.of(writerId, batchNumber++).withSourceId(RESTART_SOURCE_ID));
+      }
+    }
+    return new SinkState(settings.tableId(), runId, BatchId.of(writerId, batchNumber), List.of());
+  }
+
+  /** Records that the job writes under {@code storedWriterId}, which its restored state has. */
+  void recordAlias(String storedWriterId) {
+    if (storedWriterId.equals(writerId)) {
+      return;
+    }
+    for (List<String> aliases = listAliases();
+        !aliases.contains(storedWriterId);
+        aliases = listAliases()) {
+      try {
+        commitEmptyBatch(createAliasId(aliases.size()).withSourceId(storedWriterId));
+      } catch (BatchReusedException ignored) {
+        // Another job with this fingerprint took the number, so the loop tries the next one.
+      }
+    }
+  }
+
+  private BatchId createAliasId(int index) {
+    return BatchId.of(writerId + "-aliases", index);
+  }
+
+  private List<String> listAliases() {
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> table.findBatch(createAliasId(index)))
+        .takeWhile(Optional::isPresent)
+        .map(alias -> alias.orElseThrow().batch().sourceId())
+        .toList();
+  }
+
+  private void commitEmptyBatch(BatchId id) {
+    try (Append append = table.beginAppend()) {
+      append.setOperation("register job");
+      append.commitBatch(id);
+    }
+  }
+
+  private void checkRowsRemoved(CommittedBatch last) {
+    BatchId id = last.batch();
+    if (table.getSnapshot().getRowCount() > 0
+        && !areBatchesUndone(id.writerId(), 0, id.batchNumber())) {
+      throw JobFailures.createPermanentFailure(
+          ("The same job has written to %s up to version %d, as writerId=%s, and a start without its state could write its input again."
+                  + " Restore its latest checkpoint or savepoint; if it has finished, its rows are all there. For other input, or after"
+                  + " removing its rows, set a new writer-id (setWriterId)")
+              .formatted(settings.connection(), last.version(), id.writerId()));
+    }
+  }
+
+  /** A restore that has undone two batches has also undone those between them. */
+  private boolean areBatchesUndone(String id, long firstNumber, long lastNumber) {
+    CommittedBatch first = table.findBatch(BatchId.of(id, firstNumber)).orElse(null);
+    CommittedBatch last = table.findBatch(BatchId.of(id, lastNumber)).orElse(null);
+    if (first == null || last == null) {
+      return false;
+    }
+    OptionalLong restore = table.findUndoingRestore(last.version());
+    if (restore.isPresent() && restore.equals(table.findUndoingRestore(first.version()))) {
+      return true;
+    }
+    long middleNumber = (firstNumber + lastNumber) / 2;
+    return firstNumber == lastNumber
+        ? isRestart(first)
+        : (areBatchesUndone(id, middleNumber + 1, lastNumber)
+            && areBatchesUndone(id, firstNumber, middleNumber));
+  }
+
+  private static boolean isRestart(CommittedBatch committed) {
+    return committed.batch().sourceId().equals(RESTART_SOURCE_ID);
+  }
+}
