@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -92,6 +94,28 @@ class ForeachBatchTest extends StreamFixture {
   }
 
   @Test
+  void identifiesCollectedRowsInASubquery() throws Exception {
+    VoidFunction2<Dataset<Row>, Long> delete =
+        (rows, epoch) -> {
+          spark.createDataFrame(rows.collectAsList(), rows.schema()).createOrReplaceTempView("ids");
+          runOnAnotherThread(
+              Executors.callable(
+                  () ->
+                      runSql(
+                          "SET spark.tablelog.writerId=erasure",
+                          "SET spark.tablelog.batchNumber=100",
+                          "DELETE FROM output WHERE EXISTS (SELECT 1 FROM ids WHERE ids.id = output.id)")));
+        };
+    for (int run = 0; run < 2; run++) {
+      runQuery(readInput(), delete);
+      deleteCheckpoint();
+    }
+    runSql("RESET spark.tablelog.writerId", "INSERT INTO input VALUES (4, 'a')");
+    assertThatThrownBy(() -> runQuery(readInput(), delete))
+        .hasStackTraceContaining("with other rows");
+  }
+
+  @Test
   void recognizesRerunsThatDoNotFitTheSchema() throws Exception {
     VoidFunction2<Dataset<Row>, Long> write =
         (rows, epoch) -> {
@@ -151,15 +175,18 @@ class ForeachBatchTest extends StreamFixture {
             }
             case COLLECTED_ROWS -> spark.createDataFrame(rows.collectAsList(), rows.schema());
           };
-      FutureTask<Boolean> write =
-          new FutureTask<>(
-              () -> {
-                appendRows(input, epoch);
-                return true;
-              });
-      new Thread(null, write, "writer", 0, /* inheritInheritableThreadLocals= */ false).start();
-      write.get();
+      runOnAnotherThread(
+          () -> {
+            appendRows(input, epoch);
+            return true;
+          });
     };
+  }
+
+  private static void runOnAnotherThread(Callable<?> action) throws Exception {
+    FutureTask<?> write = new FutureTask<>(action);
+    new Thread(null, write, "writer", 0, /* inheritInheritableThreadLocals= */ false).start();
+    write.get();
   }
 
   private static void appendRows(Dataset<Row> rows, long epoch) throws Exception {

@@ -12,6 +12,7 @@ import io.tablelog.spark.write.WriteStatements;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -93,7 +94,9 @@ final class SkipCommittedStatements extends Rule<LogicalPlan> {
                     .run());
     rerun.setTagValue(
         StreamingQueries.SKIPPED_INPUTS,
-        Seqs.stream(statement.children()).map(Relations::analyzePlan).toList());
+        Stream.concat(Seqs.stream(statement.children()), Seqs.stream(statement.subqueries()))
+            .map(Relations::analyzePlan)
+            .toList());
     return Optional.of(rerun);
   }
 }

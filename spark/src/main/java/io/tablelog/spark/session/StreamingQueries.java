@@ -14,7 +14,6 @@ import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.jdk.javaapi.OptionConverters;
 
 /** Finds the running streaming query, which Spark's connector interfaces do not expose. */
 public final class StreamingQueries {
@@ -97,13 +96,16 @@ public final class StreamingQueries {
     return CollectionConverters.asJava(plan.map(node -> node)).stream();
   }
 
-  /** Like {@link #listNodes}, with the nodes of the {@link #SKIPPED_INPUTS}. */
-  public static Stream<LogicalPlan> listStatementNodes(LogicalPlan statement) {
-    return listNodes(statement)
-        .flatMap(
-            node ->
-                OptionConverters.toJava(node.getTagValue(SKIPPED_INPUTS))
-                    .map(inputs -> inputs.stream().flatMap(StreamingQueries::listNodes))
-                    .orElseGet(() -> Stream.of(node)));
+  /** Like {@link #listNodes}, with the nodes of subqueries and of the {@link #SKIPPED_INPUTS}. */
+  public static Stream<LogicalPlan> listStatementNodes(LogicalPlan node) {
+    List<LogicalPlan> skippedInputs = node.getTagValue(SKIPPED_INPUTS).getOrElse(List::of);
+    return Stream.concat(
+        Stream.of(node),
+        Stream.of(
+                CollectionConverters.asJava(node.children()),
+                CollectionConverters.asJava(node.subqueries()),
+                skippedInputs)
+            .flatMap(List::stream)
+            .flatMap(StreamingQueries::listStatementNodes));
   }
 }
