@@ -34,7 +34,7 @@ final class StoreIdentity {
   private static final Duration EARLY_READ_TIMEOUT = Duration.ofSeconds(30);
 
   private final ObjectStore warehouse;
-  private volatile @Nullable CompletableFuture<Void> comparison;
+  private volatile @Nullable CompletableFuture<Boolean> comparison;
 
   StoreIdentity(ObjectStore warehouse) {
     this.warehouse = warehouse;
@@ -116,13 +116,13 @@ final class StoreIdentity {
       if (comparedInstanceId.getAndSet(instanceId) != instanceId) {
         Futures.observeOutcome(
             compareHeads(connection, table, RequestContext.createWithTimeout(EARLY_READ_TIMEOUT)),
-            unused -> verifiedInstanceId = instanceId,
+            isConclusive -> verifiedInstanceId = isConclusive ? instanceId : 0,
             failure -> comparedInstanceId.set(-1));
       }
     }
   }
 
-  private CompletableFuture<Void> requireAbsentKey(String key) {
+  private CompletableFuture<Boolean> requireAbsentKey(String key) {
     return translateStorageFailure(
         warehouse
             .headObject(key)
@@ -137,15 +137,15 @@ final class StoreIdentity {
                 }));
   }
 
-  private CompletableFuture<Void> checkStore(
+  private CompletableFuture<Boolean> checkStore(
       ServerConnection connection, String table, RequestContext context) {
-    CompletableFuture<Void> started = comparison;
+    CompletableFuture<Boolean> started = comparison;
     return started != null && !started.isCompletedExceptionally()
         ? started
         : compareHeads(connection, table, context);
   }
 
-  private CompletableFuture<Void> compareHeads(
+  private CompletableFuture<Boolean> compareHeads(
       ServerConnection connection, String table, RequestContext context) {
     ReadRequest read = TableSession.selectAtLeast(0).setTable(table).build();
     return connection
@@ -153,9 +153,9 @@ final class StoreIdentity {
         .thenCompose(
             head -> {
               if (head.getLogSequence() == 0) {
-                return completedFuture(null);
+                return completedFuture(false);
               }
-              CompletableFuture<Void> compared = compareLogObject(table, head);
+              CompletableFuture<Boolean> compared = compareLogObject(table, head);
               comparison = compared;
               return compared;
             });
@@ -179,7 +179,7 @@ final class StoreIdentity {
    * The server's newest object follows the commit's lease, so an earlier copy of its store lacks
    * it.
    */
-  private CompletableFuture<Void> compareLogObject(String table, ReadResponse head) {
+  private CompletableFuture<Boolean> compareLogObject(String table, ReadResponse head) {
     String key = table + "/" + LogFile.getKey(head.getLogSequence());
     CompletableFuture<Void> compared =
         warehouse
@@ -196,17 +196,17 @@ final class StoreIdentity {
     return translateStorageFailure(compared);
   }
 
-  /** A client that may not read the log cannot compare the stores. */
-  private static CompletableFuture<Void> translateStorageFailure(CompletableFuture<Void> compared) {
+  /** A client that may not read the log cannot compare the stores, and gets false. */
+  private static CompletableFuture<Boolean> translateStorageFailure(CompletableFuture<?> compared) {
     return Futures.recoverFailure(
-        compared,
+        compared.thenApply(unused -> true),
         StorageException.class,
         failure ->
             failure.isRetryable()
                 ? failedFuture(
                     new ServiceException(
                         Code.STORAGE_UNAVAILABLE, String.valueOf(failure.getMessage()), failure))
-                : completedFuture(null));
+                : completedFuture(false));
   }
 
   private static boolean hasOtherChecksum(StoredObject stored, ReadResponse head) {

@@ -15,10 +15,12 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +109,29 @@ class OtherStoreTest extends ServerFixture {
 
     assertThatThrownBy(append::commitWithoutBatchId).hasStackTraceContaining("another store");
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deniesItsCommitsIfItsStoreAnswersAnAbsentLogObjectWithADenial() throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    ObjectStore other = createOtherStore(/* isCopy= */ false);
+    ObjectStore denying =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getObject")
+                    ? CompletableFuture.failedFuture(new StorageException("AccessDenied", false))
+                    : method.invoke(other, arguments));
+    Table misconfigured =
+        closeLater(configureClient(server.getAddress()).setObjectStore(denying).build())
+            .loadTable(TABLE);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> appendBatch(misconfigured, "loader", 1))
+          .hasStackTraceContaining("another store");
+    }
+    assertThat(table.getSnapshot().getRowCount()).isZero();
   }
 
   private ObjectStore createOtherStore(boolean isCopy) {

@@ -564,6 +564,28 @@ class ErasureTest extends ScenarioTest {
   }
 
   @Test
+  void purgesASingleRestoredOriginalOfALongLog() {
+    cluster.checkpointObjectCount = 1000;
+    appendAndClose(SECRET);
+    Map<String, byte[]> backup =
+        Maps.toMap(listKeysWithSecret(), new StoredTable(storage)::readBytes);
+    CheckedTable writer = openTable();
+    long leaseId = loop.awaitResult(writer.table.openLease(Duration.ofDays(1))).getId();
+    for (int index = 0; index < 4200; index++) {
+      loop.awaitResult(writer.table.renewLease(leaseId));
+    }
+    deleteRows(SECRET);
+    runCleanup(ERASURE);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      backup.forEach(
+          (key, bytes) -> storage.objects.putObject(StoredTable.PREFIX + key, bytes).join());
+      runCleanup(ERASURE.withFullSweep(true));
+      assertThat(listKeysWithSecret()).isEmpty();
+    }
+  }
+
+  @Test
   void redactsTheOriginalsOfARestoredBackupAgain() {
     appendAndClose(SECRET);
     String key =

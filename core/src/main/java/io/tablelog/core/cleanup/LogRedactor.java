@@ -27,7 +27,10 @@ import java.util.stream.LongStream;
  */
 final class LogRedactor {
 
-  private static final int MAX_SAMPLE_COUNT = 2048;
+  /** Reading this many log objects takes a few minutes. */
+  private static final int MAX_SAMPLE_COUNT = 250_000;
+
+  private static final int OBJECTS_PER_STEP = 2048;
 
   private final ObjectStore store;
   private final PartStore parts;
@@ -76,10 +79,10 @@ final class LogRedactor {
             unused ->
                 CleanupContext.runInOrder(
                     LongStream.iterate(
-                            0, start -> start < lastSequence, start -> start + MAX_SAMPLE_COUNT)
+                            0, start -> start < lastSequence, start -> start + OBJECTS_PER_STEP)
                         .boxed()
                         .toList(),
-                    start -> redactRange(start, Math.min(lastSequence, start + MAX_SAMPLE_COUNT))));
+                    start -> redactRange(start, Math.min(lastSequence, start + OBJECTS_PER_STEP))));
   }
 
   private CompletableFuture<Void> redactObject(long sequence, boolean mayReplace) {

@@ -12,7 +12,6 @@ import io.tablelog.storage.StoredObject;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +28,7 @@ public final class StoredPrincipals {
   private final ObjectStore warehouse;
   private final TokenFile tokens;
   private CompletableFuture<Void> merge = completedFuture(null);
-  private volatile @Nullable Map<String, String> storedPrincipals;
+
   private volatile boolean hasFailed;
 
   /** Until the first merge, the policy of {@code tokens} takes no fingerprint for unknown. */
@@ -43,7 +42,7 @@ public final class StoredPrincipals {
    * Gives the policy and the store each other's principals, if they differ. The future never fails.
    */
   public synchronized CompletableFuture<Void> mergePrincipals() {
-    if (merge.isDone() && !tokens.getPolicy().getPrincipals().equals(storedPrincipals)) {
+    if (merge.isDone()) {
       merge =
           Futures.repeatStep(() -> warehouse.getObject(KEY).thenCompose(this::mergeObject))
               .exceptionally(
@@ -60,21 +59,21 @@ public final class StoredPrincipals {
     Map<String, String> stored = object.map(StoredPrincipals::parsePrincipals).orElse(Map.of());
     tokens.addPrincipals(stored, /* isComplete= */ true);
     Map<String, String> merged = tokens.getPolicy().getPrincipals();
-    if (merged.equals(stored)) {
-      return completedFuture(recordOutcome(merged, true));
+    if (stored.keySet().containsAll(merged.keySet())) {
+      return completedFuture(recordOutcome(true));
     }
     byte[] bytes =
         TokenPrincipals.newBuilder().putAllPrincipalsByFingerprint(merged).build().toByteArray();
     return (object.isEmpty()
             ? warehouse.createIfAbsent(KEY, bytes).thenApply(CreateResult.CREATED::equals)
             : warehouse.replaceIfMatch(KEY, bytes, object.get().etag()))
-        .thenApply(isStored -> recordOutcome(merged, isStored));
+        .thenApply(isStored -> recordOutcome(isStored));
   }
 
   /** Returns whether the merge must be repeated. */
-  private boolean recordOutcome(Map<String, String> merged, boolean isStored) {
+  private boolean recordOutcome(boolean isStored) {
     if (isStored) {
-      storedPrincipals = merged;
+
       hasFailed = false;
     }
     return !isStored;
