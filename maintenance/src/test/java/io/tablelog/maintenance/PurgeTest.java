@@ -186,6 +186,61 @@ class PurgeTest extends WarehouseTest {
 
   @Test
   void erasesADroppedColumnWithoutStatisticsFromALaterCommit() throws InterruptedException {
+    commitFileAfterItsColumnIsDropped();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isZero();
+  }
+
+  @Test
+  void namesTheImportLocationOfADroppedTable() throws Exception {
+    importUsers();
+    catalog.dropTable("users");
+    catalog = openCatalog(Catalog.builder().setObjectStore(catalog.getObjectStore()), clock);
+
+    assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).delays())
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .contains(lake.toString());
+  }
+
+  @Test
+  void isIncompleteWhileACompactedFileWithADroppedColumnIsRetained() throws InterruptedException {
+    commitFileAfterItsColumnIsDropped();
+    compactAllFiles();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), CleanupOptions.DEFAULT).complete()).isFalse();
+  }
+
+  @Test
+  void rewritesAnImportedFileWithADroppedMember() throws Exception {
+    Path file = lake.resolve("rows.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT [{'age': 1, 'email': 'SECRET'}] AS profiles) TO '%s'".formatted(file));
+    }
+    users =
+        catalog.createTable(
+            "users", TableDefinition.parseText("profiles list<struct<age int, email string>>"));
+    users.alterTable(SchemaChange.dropColumn("profiles.element.email"));
+    users.importFiles(
+        lake + "/",
+        List.of(
+            DataFile.builder()
+                .setPath(file.toString())
+                .setByteCount(Files.size(file))
+                .setRowCount(1)
+                .setHasFieldIds(false)
+                .build()));
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isEqualTo(1);
+  }
+
+  private void commitFileAfterItsColumnIsDropped() {
     TableDefinition definition = TableDefinition.parseText("id int, emails list<string>");
     Table source = catalog.createTable("source", definition);
     engine
@@ -205,24 +260,6 @@ class PurgeTest extends WarehouseTest {
       append.commitWithoutBatchId();
     }
     assertThat(listKeysWithSecret()).isNotEmpty();
-
-    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).complete()).isTrue();
-
-    assertThat(listKeysWithSecret()).isEmpty();
-    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isZero();
-  }
-
-  @Test
-  void namesTheImportLocationOfADroppedTable() throws Exception {
-    importUsers();
-    catalog.dropTable("users");
-    catalog = openCatalog(Catalog.builder().setObjectStore(catalog.getObjectStore()), clock);
-
-    assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).delays())
-        .singleElement()
-        .extracting(ErasureDelay::message)
-        .asString()
-        .contains(lake.toString());
   }
 
   private void compactAllFiles() {

@@ -8,6 +8,7 @@ import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.server.maintenance.CleanupSchedule;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -48,5 +49,25 @@ class ServerRetentionTest extends ServerFixture {
 
     waitUntil(() -> StoredRetention.readRetention(table.getObjectStore()).join().objectCount() > 0);
     assertThat(hasFailed).isTrue();
+  }
+
+  @Test
+  @Timeout(30)
+  void storesItsRetentionInATableThatIsCreatedLater() throws Exception {
+    Catalog catalog = closeLater(configureClient().build());
+    startServer(
+        configureServer()
+            .setCleanup(
+                Optional.of(
+                    new CleanupSchedule(
+                        Duration.ofMillis(400), Optional.of(Duration.ofDays(30))))));
+
+    for (String name : List.of("first", "second")) {
+      Table table = catalog.createTable(name, DEFINITION);
+      waitUntil(
+          () -> StoredRetention.readRetention(table.getObjectStore()).join().objectCount() > 0);
+      assertThat(StoredRetention.readRetention(table.getObjectStore()).join().period())
+          .isEqualTo(Duration.ofDays(30));
+    }
   }
 }

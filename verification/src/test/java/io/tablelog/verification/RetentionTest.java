@@ -214,6 +214,11 @@ class RetentionTest extends ScenarioTest {
     runCleanup(shorter);
 
     assertThat(hasObject(file)).isTrue();
+    assertThat(
+            loop.awaitResult(
+                    ErasureBacklog.readBacklog(cleaner.getEngine(), shorter, Optional.empty()))
+                .retention())
+        .isEqualTo(Duration.ofDays(3));
     loop.advanceTime(Duration.ofDays(2));
     runCleanup(shorter);
     assertThat(hasObject(file)).isFalse();

@@ -40,7 +40,7 @@ record BacklogReader(
                 new DroppedIncarnations(engine)
                     .findLastDefinition(head.getHeader())
                     .thenCombine(
-                        StoredRetention.readRetention(engine.getStore()),
+                        StoredRetention.readRetention(engine.getStore(), options),
                         (definition, stored) ->
                             new BacklogReader(
                                 engine,

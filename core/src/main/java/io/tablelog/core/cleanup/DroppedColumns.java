@@ -30,7 +30,7 @@ public record DroppedColumns(Set<Integer> fieldIds, long lastDropVersion) {
   public static CompletableFuture<DroppedColumns> findColumns(
       LogReader log, long headSequence, long definitionVersion, TableDefinition definition) {
     Set<Integer> liveIds = definition.getSchema().getFieldsById().keySet();
-    if (liveIds.size() == definition.getLastFieldId()) {
+    if (!mayExistIn(definition)) {
       return completedFuture(NONE);
     }
     Set<Integer> droppedIds = new TreeSet<>();
@@ -60,6 +60,11 @@ public record DroppedColumns(Set<Integer> fieldIds, long lastDropVersion) {
                 droppedIds.isEmpty()
                     ? NONE
                     : new DroppedColumns(droppedIds, lastDropVersion.get()));
+  }
+
+  /** Returns whether {@code definition} has assigned a field id that is not live. */
+  public static boolean mayExistIn(TableDefinition definition) {
+    return definition.getSchema().getFieldsById().size() != definition.getLastFieldId();
   }
 
   /**

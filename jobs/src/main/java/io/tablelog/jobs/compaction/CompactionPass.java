@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.cleanup.DeletedValues;
+import io.tablelog.core.cleanup.DroppedColumns;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
@@ -60,6 +62,11 @@ final class CompactionPass {
           findLiveGroups(transaction, declareGroups(transaction, plannedGroups));
       List<FileCopy> copies =
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
+      if (!operation.equals(DeletedValues.PURGE_OPERATION)
+          && removesDroppedColumn(transaction, copies)) {
+        // A purge cannot tell that from the log, and must wait until the inputs expire.
+        transaction.setOperation(DeletedValues.PURGE_OPERATION);
+      }
       // An overwrite that was declared during the copy would fail if its files were compacted.
       LeaseClaims claims =
           LeaseClaims.readLasting(
@@ -73,6 +80,13 @@ final class CompactionPass {
       transaction.close();
       throw e;
     }
+  }
+
+  private boolean removesDroppedColumn(Transaction transaction, List<FileCopy> copies) {
+    return !new DroppedColumnSearch(
+            transaction.getDefinition(), DroppedColumns.NONE, table.getObjectStore(), fileStores)
+        .selectFiles(copies.stream().flatMap(copy -> copy.inputs().stream()).toList())
+        .isEmpty();
   }
 
   void recordCommit(CompactionCommit.Result commit) {

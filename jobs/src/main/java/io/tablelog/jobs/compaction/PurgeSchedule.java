@@ -54,7 +54,8 @@ record PurgeSchedule(
     return new PurgeSchedule(
         purgeAge,
         columns,
-        new DroppedColumnSearch(columns, table.getObjectStore(), fileStores)::selectFiles);
+        new DroppedColumnSearch(head.getDefinition(), columns, table.getObjectStore(), fileStores)
+            ::selectFiles);
   }
 
   static PurgeSchedule loadSchedule(ObjectStore tableStore, TableDefinition definition) {

@@ -102,7 +102,8 @@ public final class CleanupScheduler implements AutoCloseable {
             .retention()
             .map(
                 period ->
-                    RetentionRecorder.startRecording(pool.getStore(), pool, scheduler, period));
+                    RetentionRecorder.startRecording(
+                        pool.getStore(), pool, scheduler, period, schedule.interval()));
   }
 
   /** Returns, by table, the seconds by which the next successful pass is overdue. */

@@ -16,16 +16,18 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores a starting server's retention in every table. Each pass stores it too, but an idle table
- * waits a day for one, and meanwhile a cleanup with the default would delete its history.
+ * Stores a server's retention in every table. Each pass stores it too, but an idle table waits a
+ * day for one, and meanwhile a cleanup with the default would delete its history.
  */
 final class RetentionRecorder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionRecorder.class);
   private static final int CONCURRENCY = 8;
+  private static final int LISTINGS_PER_CLEANUP_INTERVAL = 5;
   private static final Duration INITIAL_BACKOFF = Duration.ofSeconds(1);
   private static final Duration MAX_BACKOFF = Duration.ofMinutes(5);
 
@@ -33,21 +35,33 @@ final class RetentionRecorder implements AutoCloseable {
   private final TableService committer;
   private final Scheduler scheduler;
   private final Duration period;
+  private final Duration listingInterval;
   private final Set<String> finishedNames = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean hasFinishedListing = new AtomicBoolean();
   private volatile boolean closed;
 
   private RetentionRecorder(
-      ObjectStore warehouse, TableService committer, Scheduler scheduler, Duration period) {
+      ObjectStore warehouse,
+      TableService committer,
+      Scheduler scheduler,
+      Duration period,
+      Duration cleanupInterval) {
     this.warehouse = warehouse;
     this.committer = committer;
     this.scheduler = scheduler;
     this.period = period;
+    this.listingInterval = cleanupInterval.dividedBy(LISTINGS_PER_CLEANUP_INTERVAL);
   }
 
-  /** Starts a recorder, which retries until every table has the period or it is closed. */
+  /** Starts a recorder, which keeps looking for new tables until it is closed. */
   static RetentionRecorder startRecording(
-      ObjectStore warehouse, TableService committer, Scheduler scheduler, Duration period) {
-    RetentionRecorder recorder = new RetentionRecorder(warehouse, committer, scheduler, period);
+      ObjectStore warehouse,
+      TableService committer,
+      Scheduler scheduler,
+      Duration period,
+      Duration cleanupInterval) {
+    RetentionRecorder recorder =
+        new RetentionRecorder(warehouse, committer, scheduler, period, cleanupInterval);
     recorder.recordInTables(INITIAL_BACKOFF);
     return recorder;
   }
@@ -75,7 +89,10 @@ final class RetentionRecorder implements AutoCloseable {
             .whenComplete(
                 (outcomes, failure) -> {
                   if (failure == null && !outcomes.contains(false)) {
-                    LOG.info("Stored retention={} in all tables", period);
+                    if (!hasFinishedListing.getAndSet(true)) {
+                      LOG.info("Stored retention={} in all tables", period);
+                    }
+                    scheduler.scheduleTask(listingInterval, () -> recordInTables(INITIAL_BACKOFF));
                   } else {
                     LOG.warn(
                         "Cannot store retention={} in all tables; retrying in {}",
@@ -100,15 +117,14 @@ final class RetentionRecorder implements AutoCloseable {
                 firstLogObject.isEmpty()
                     ? completedFuture(null)
                     : StoredRetention.storeRetention(
-                        directory,
-                        committer,
-                        name,
-                        CleanupOptions.DEFAULT.withDefaultRetention(period)))
+                            directory,
+                            committer,
+                            name,
+                            CleanupOptions.DEFAULT.withDefaultRetention(period))
+                        .thenRun(() -> finishedNames.add(name)))
         .handle(
             (stored, failure) -> {
-              if (failure == null) {
-                finishedNames.add(name);
-              } else {
+              if (failure != null) {
                 LOG.warn("Cannot store retention={} in table={}", period, name, failure);
               }
               return failure == null;
