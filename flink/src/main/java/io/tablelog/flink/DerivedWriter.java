@@ -12,21 +12,22 @@ import java.util.stream.Stream;
 
 /** The writer id that a job's fingerprint gives to each of its starts without state. */
 record DerivedWriter(Table table, SinkSettings settings, String writerId) {
-  private static final String RESTART_SOURCE_ID = "flink-restart";
+  private static final String RESTART_SOURCE_PREFIX = "flink-restart-";
 
   /**
    * Fails the job if the table may have rows of its former runs. Otherwise an empty batch after
    * theirs makes their state outdated, and gives this run a predecessor that no restore has undone.
    */
   SinkState startWithoutState(RunId runId) {
-    listAliases().forEach(alias -> table.findLastBatch(alias).ifPresent(this::checkRowsRemoved));
-    long batchNumber = 0;
+    String sourceId = RESTART_SOURCE_PREFIX + runId.text();
     CommittedBatch last = table.findLastBatch(writerId).orElse(null);
-    if (last != null) {
-      checkRowsRemoved(last);
-      batchNumber = last.batch().batchNumber() + 1;
-      if (!isRestart(last) || table.findUndoingRestore(last.version()).isPresent()) {
-        commitEmptyBatch(BatchId.of(writerId, batchNumber++).withSourceId(RESTART_SOURCE_ID));
+    long batchNumber = last == null ? 0 : last.batch().batchNumber() + 1;
+    // A failover does not repeat the checks, because other writers may have added rows since.
+    if (last == null || !last.batch().sourceId().equals(sourceId)) {
+      listAliases().forEach(alias -> table.findLastBatch(alias).ifPresent(this::checkRowsRemoved));
+      if (last != null) {
+        checkRowsRemoved(last);
+        commitEmptyBatch(BatchId.of(writerId, batchNumber++).withSourceId(sourceId));
       }
     }
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, batchNumber), List.of());
@@ -98,6 +99,6 @@ record DerivedWriter(Table table, SinkSettings settings, String writerId) {
   }
 
   private static boolean isRestart(CommittedBatch committed) {
-    return committed.batch().sourceId().equals(RESTART_SOURCE_ID);
+    return committed.batch().sourceId().startsWith(RESTART_SOURCE_PREFIX);
   }
 }

@@ -264,4 +264,16 @@ class RerunTest extends SequenceJobFixture {
     KnownBugs.expectFailure(
         "flink-same-sql-gets-other-fingerprint", () -> assertThat(actual).isEqualTo(expected));
   }
+
+  @Test
+  void acceptsAFailoverOfAReloadAfterAnotherWriterHasAppended() throws Exception {
+    try (var append = table.beginAppend()) {
+      append.commitBatch(BatchId.of("derived", 0));
+    }
+    DerivedWriter writer = new DerivedWriter(table, createSink().loadSettings(), "derived");
+    SinkState expected = writer.startWithoutState(new RunId("reload"));
+    runWithCheckpoints(createSink(), 0, 2);
+
+    assertThat(writer.startWithoutState(new RunId("reload"))).isEqualTo(expected);
+  }
 }

@@ -377,6 +377,26 @@ class SqlTest extends FlinkFixture {
     assertIdsBelow(2);
   }
 
+  private void insertLimitedDecimals(int parallelism) throws Exception {
+    tables =
+        StreamTableEnvironment.create(
+            createEnvironment(SequenceJob.FREQUENT_CHECKPOINTS).setParallelism(parallelism));
+    declareTable("(id DECIMAL(9, 0))", "");
+    tables.executeSql(
+        "CREATE TABLE source (id INT) WITH ('connector' = 'datagen', 'fields.id.kind' = 'sequence', 'fields.id.start' = '0', 'fields.id.end' = '2')");
+    tables.executeSql("INSERT INTO t SELECT CAST(id AS DECIMAL(9, 0)) FROM source LIMIT 5").await();
+  }
+
+  @Test
+  void refusesABlindRerunAtAnotherParallelism() throws Exception {
+    insertLimitedDecimals(1);
+
+    assertIdsBelow(3);
+    insertLimitedDecimals(2);
+
+    KnownBugs.expectFailure("flink-same-sql-gets-other-fingerprint", () -> assertIdsBelow(3));
+  }
+
   @Test
   void appendsEachStatementWithoutCheckpoints() throws Exception {
     declareTable(COLUMNS, "");
