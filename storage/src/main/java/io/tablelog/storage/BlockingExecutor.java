@@ -1,11 +1,13 @@
 package io.tablelog.storage;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,16 @@ public final class BlockingExecutor implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     threads.shutdown();
+  }
+
+  /** Like {@link #close}, and waits up to {@code timeout} for the running operations. */
+  void closeAndWait(Duration timeout) {
+    close();
+    try {
+      var unused = threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private <T> void completeFuture(CompletableFuture<T> future, Supplier<T> operation) {

@@ -55,22 +55,18 @@ final class DirectoryLister {
   List<ObjectInfo> listObjects(String prefix, String startAfter, int limit) throws IOException {
     // A directory sorts before its descendants, so expanding it when it is polled keeps key order.
     PriorityQueue<String> candidates = new PriorityQueue<>(ObjectKeys.ORDER);
-    listChildKeys(prefix.substring(0, prefix.lastIndexOf('/') + 1)).stream()
+    listChildKeys(prefix.substring(0, prefix.lastIndexOf('/') + 1), startAfter).stream()
         .filter(key -> key.startsWith(prefix))
         .forEach(candidates::add);
     List<ObjectInfo> objects = new ArrayList<>();
     while (!candidates.isEmpty() && objects.size() < limit) {
       String key = candidates.remove();
-      // '0' is the character after '/', so this bound exceeds the key and all of its descendants.
-      if (ObjectKeys.ORDER.compare(key + '0', startAfter) <= 0) {
-        continue;
-      }
       BasicFileAttributes attributes = findAttributes(root.resolve(key)).orElse(null);
       if (attributes == null) {
         continue;
       }
       if (attributes.isDirectory()) {
-        candidates.addAll(listChildKeys(key + "/"));
+        candidates.addAll(listChildKeys(key + "/", startAfter));
       } else if (attributes.isRegularFile() && ObjectKeys.ORDER.compare(key, startAfter) > 0) {
         objects.add(describeFile(key, root.resolve(key), attributes));
       }
@@ -81,7 +77,7 @@ final class DirectoryLister {
   /** Returns the sorted names of the children of {@code directory} that contain an object. */
   List<String> listDirectories(String directory) throws IOException {
     List<String> names = new ArrayList<>();
-    for (String key : listChildKeys(directory)) {
+    for (String key : listChildKeys(directory, "")) {
       if (!listObjects(key + "/", "", 1).isEmpty()) {
         names.add(key.substring(directory.length()));
       }
@@ -95,10 +91,17 @@ final class DirectoryLister {
         key, attributes.size(), CreationTimes.resolveTime(file, attributes.lastModifiedTime()));
   }
 
-  private List<String> listChildKeys(String directory) throws IOException {
+  /** Returns the children that may be, or contain, a key after {@code startAfter}. */
+  List<String> listChildKeys(String directory, String startAfter) throws IOException {
     List<String> keys = new ArrayList<>();
     try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directory))) {
-      children.forEach(child -> keys.add(directory + child.getFileName()));
+      for (Path child : children) {
+        String key = directory + child.getFileName();
+        // '0' follows '/', so this bound exceeds the key and all of its descendants.
+        if (ObjectKeys.ORDER.compare(key + '0', startAfter) > 0) {
+          keys.add(key);
+        }
+      }
     } catch (NoSuchFileException | NotDirectoryException e) {
       if (Files.isRegularFile(root)) {
         throw e;

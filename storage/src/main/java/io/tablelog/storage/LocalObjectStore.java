@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * Unlike in S3, a key cannot also be the directory of another key.
  */
 public final class LocalObjectStore implements ObjectStore {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_THREAD_COUNT = 64;
 
   /** The kernel has written back a directory entry of this age even without fsync. */
@@ -176,9 +177,10 @@ public final class LocalObjectStore implements ObjectStore {
         + ObjectKeys.validatePrefix(key);
   }
 
+  /** Waits for abandoned operations, so that the caller can then move or delete the directory. */
   @Override
   public void close() {
-    executor.close();
+    executor.closeAndWait(CLOSE_TIMEOUT);
   }
 
   private Path resolveKey(String key) {
