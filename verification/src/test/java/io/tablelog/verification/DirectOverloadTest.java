@@ -40,6 +40,17 @@ class DirectOverloadTest {
   }
 
   @Test
+  void keepsCommittingWhileReadsAreThrottledToAFractionOfTheDemand() {
+    overload.throttleReads(200);
+    cluster.loop.advanceTime(Duration.ofSeconds(30));
+
+    Sample overloaded = writers.runSample(Duration.ofSeconds(10));
+    cluster.loop.advanceTime(Duration.ofSeconds(30));
+
+    assertThat(overloaded.results).hasSizeGreaterThan(overloaded.startedCount * 3 / 4);
+  }
+
+  @Test
   void keepsCommittingWhileReadsAreSlow() {
     overload.delayRequests(Duration.ofSeconds(1), Duration.ZERO);
     checkThroughputAndRecovery();

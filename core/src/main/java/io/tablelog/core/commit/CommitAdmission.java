@@ -43,6 +43,8 @@ final class CommitAdmission {
   /** The same for a silent server. It is below the time that a client needs to notice a pause. */
   private static final long SILENT_SERVER_PERIOD_MS = 150;
 
+  private static final int MAX_SHORT_PREDICATE_BYTE_COUNT = 8 << 10;
+
   private final LogFollower follower;
   private final HeadProbe probe;
   private final LogReader log;
@@ -83,9 +85,11 @@ final class CommitAdmission {
   /** Starts to admit a valid request. Thread-safe. */
   void startCommit(PendingCommit pending) {
     // Staged lists are read only after the request has proved to be neither redirected nor
-    // repeated.
+    // repeated. Many predicates take long to index, and the caller may be a transport's thread.
     CompletableFuture<Void> loaded =
-        LoadedCommit.isStaged(pending.request) ? completedFuture(null) : loadFiles(pending);
+        LoadedCommit.isStaged(pending.request) || hasLongPredicates(pending.request)
+            ? completedFuture(null)
+            : loadFiles(pending);
     resumeAfter(
         loaded.thenCompose(unused -> probe.openLog()), pending, () -> admitCommit(pending, false));
   }
@@ -237,6 +241,13 @@ final class CommitAdmission {
     long ageMs = Math.abs(scheduler.getWallTime().toEpochMilli() - position.timestampMs());
     return pacing.hasLostLastAttempt()
         || ageMs < (isSilent ? SILENT_SERVER_PERIOD_MS : activePeriodMs);
+  }
+
+  private static boolean hasLongPredicates(CommitRequest request) {
+    return request.getReadPredicatesList().stream()
+            .mapToLong(predicate -> predicate.getSerializedSize())
+            .sum()
+        > MAX_SHORT_PREDICATE_BYTE_COUNT;
   }
 
   private CompletableFuture<Void> loadFiles(PendingCommit pending) {

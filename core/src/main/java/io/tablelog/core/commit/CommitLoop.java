@@ -29,6 +29,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -78,6 +79,7 @@ public final class CommitLoop {
       HistoryChecker history,
       Scheduler scheduler,
       String serverAddress,
+      BooleanSupplier isStoreThrottled,
       Runnable creationListener) {
     this.follower = follower;
     this.probe = probe;
@@ -88,7 +90,7 @@ public final class CommitLoop {
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
     this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
     this.delayed = new DelayedCommits(scheduler, loop, reservations, this::enqueueCommit);
-    this.pacing = new Pacing(serverAddress, scheduler);
+    this.pacing = new Pacing(serverAddress, scheduler, isStoreThrottled);
     this.inboxReader =
         new InboxReader(store, follower, log, pacing, scheduler, loop, this::startCommit);
     this.inboxWriter = new InboxWriter(store, scheduler);

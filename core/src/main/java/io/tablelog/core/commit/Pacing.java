@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -75,9 +76,18 @@ final class Pacing {
   /** The limit grows with the backlog, so a large request waits for at most this many objects. */
   private static final int MAX_BACKLOG_OBJECT_COUNT = 8;
 
+  /**
+   * A throttling store answers some requests at once and others after long backoffs, so their times
+   * do not measure its load. These minimums apply instead.
+   */
+  private static final Duration THROTTLED_READ_DELAY = Duration.ofSeconds(3);
+
+  private static final Duration THROTTLED_INBOX_TIMEOUT = Duration.ofSeconds(10);
+
   private final String serverAddress;
   private final Scheduler scheduler;
 
+  private final BooleanSupplier isStoreThrottled;
   private long wonSequence = -1;
   private int consecutiveLossCount;
   private boolean lostToServer;
@@ -95,7 +105,8 @@ final class Pacing {
   private long expectsBurstUntilNanos;
   private boolean isFirstAttempt;
 
-  Pacing(String serverAddress, Scheduler scheduler) {
+  Pacing(String serverAddress, Scheduler scheduler, BooleanSupplier isStoreThrottled) {
+    this.isStoreThrottled = isStoreThrottled;
     this.serverAddress = serverAddress;
     this.scheduler = scheduler;
     this.contendedUntilNanos = scheduler.getNanoTime();
@@ -145,6 +156,9 @@ final class Pacing {
    * writer reads, so a slow store gets fewer and larger ones.
    */
   Duration getPollDelay() {
+    if (isThrottledDirectWriter()) {
+      return THROTTLED_READ_DELAY;
+    }
     return Comparators.max(
         Comparators.min(getAttemptTime(), MAX_POLL_DELAY),
         Comparators.min(lastPollTime.minus(NORMAL_POLL_TIME).multipliedBy(2), MAX_SLOW_POLL_DELAY));
@@ -331,12 +345,18 @@ final class Pacing {
 
   /** Returns the delay before the next search for a receipt. A slow store gets fewer probes. */
   Duration getProbeDelay(LogObject head) {
+    if (isThrottledDirectWriter()) {
+      return THROTTLED_READ_DELAY;
+    }
     return Comparators.max(
         getMinInboxTimeout(head).dividedBy(PROBES_PER_INBOX_TIMEOUT),
         Comparators.min(lastProbeTime, MAX_PROBE_DELAY));
   }
 
   private Duration getMinInboxTimeout(LogObject head) {
+    if (isThrottledDirectWriter()) {
+      return THROTTLED_INBOX_TIMEOUT;
+    }
     long attemptTimeMs =
         head.hasInboxOffer()
             ? head.getInboxOffer().getAttemptTimeMs()
@@ -345,5 +365,9 @@ final class Pacing {
         ATTEMPTS_PER_INBOX_TIMEOUT
             * Longs.constrainToRange(
                 attemptTimeMs, MIN_INBOX_ATTEMPT_TIME_MS, MAX_INBOX_ATTEMPT_TIME_MS));
+  }
+
+  private boolean isThrottledDirectWriter() {
+    return !isServer() && isStoreThrottled.getAsBoolean();
   }
 }

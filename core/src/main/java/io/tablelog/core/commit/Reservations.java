@@ -2,7 +2,6 @@ package io.tablelog.core.commit;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.message.HoldRequest;
@@ -32,14 +31,16 @@ final class Reservations {
 
   private record Key(long sequence, long leaseId, Kind kind) {}
 
-  private record Timer(Key key, BoundPredicate predicate, long endNanos) {
-    Timer {
-      predicate = DisjunctionIndex.indexPredicate(predicate);
-    }
-
+  private record Timer(Key key, ReservedPredicate predicate, long endNanos) {
     boolean coversCommit(LoadedCommit commit) {
       return (key.kind() != Kind.REWRITES || !commit.getFiles().removedLists().isEmpty())
-          && (coversAddition(commit) || commit.removalMatches().mayMatch(predicate));
+          && (coversAddition(commit) || coversRemoval(commit));
+    }
+
+    boolean coversRemoval(LoadedCommit commit) {
+      return (predicate.isIndexed()
+              || Iterables.any(commit.getFiles().getRemoved(), predicate::mayMatch))
+          && commit.removalMatches().mayMatch(predicate.getIndex());
     }
 
     boolean coversAddition(LoadedCommit commit) {
@@ -104,7 +105,7 @@ final class Reservations {
   Optional<BoundPredicate> findUndecidedPredicate(LoadedCommit commit) {
     return Optional.ofNullable(findCoveringTimer(commit))
         .filter(timer -> !timer.coversAddition(commit))
-        .map(Timer::predicate)
+        .map(timer -> timer.predicate().getIndex())
         .filter(commit.removalMatches()::isUndecided);
   }
 
@@ -156,7 +157,7 @@ final class Reservations {
     inMemoryHold =
         new Timer(
             new Key(sequence, leaseId, Kind.HOLD),
-            predicate,
+            new ReservedPredicate(predicate, scheduler.getUrgentExecutor()),
             scheduler.getNanoTime() + duration.toNanos());
   }
 
@@ -182,7 +183,8 @@ final class Reservations {
     Duration remaining = Duration.ofMillis(Math.max(0, reservation.getDurationMs() - elapsedMs));
     return new Timer(
         key,
-        BoundPredicate.fromProto(reservation.getPredicate()),
+        new ReservedPredicate(
+            BoundPredicate.fromProto(reservation.getPredicate()), scheduler.getUrgentExecutor()),
         scheduler.getNanoTime() + remaining.toNanos());
   }
 }

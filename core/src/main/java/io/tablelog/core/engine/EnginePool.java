@@ -9,7 +9,6 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.storage.PrefixedObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * when their states together exceed a fifth of the heap. Thread-safe.
  */
 public final class EnginePool implements TableService {
-  private final ObjectStore store;
+  private final HedgingObjectStore store;
+  private final @Nullable PriorityReads priorityReads;
   private final EngineResources resources;
   private final Map<String, TableEngine> engines = new ConcurrentSkipListMap<>();
   private Scheduler.@Nullable Cancellable evictionTimer;
@@ -44,6 +44,11 @@ public final class EnginePool implements TableService {
       int partByteCount,
       long maxStateByteCount) {
     this.store = HedgingObjectStore.createUnordered(warehouse, scheduler);
+    this.priorityReads =
+        warehouse
+            .findPriorityView()
+            .map(view -> new PriorityReads(HedgingObjectStore.createUnordered(view, scheduler)))
+            .orElse(null);
     this.resources =
         EngineResources.createResources(
             settings,
@@ -94,7 +99,12 @@ public final class EnginePool implements TableService {
       scheduleEviction();
     }
     return engines.computeIfAbsent(
-        table, name -> new TableEngine(name, new PrefixedObjectStore(store, name), resources));
+        table,
+        name ->
+            new TableEngine(
+                name,
+                new TableStore(store, priorityReads, name, resources.scheduler()),
+                resources));
   }
 
   private void scheduleEviction() {

@@ -58,12 +58,15 @@ final class StateMemory {
     return oldStates;
   }
 
-  /** Starts the first {@code load} of a table once other loads and reads leave room for it. */
-  CompletableFuture<Void> limitLoad(Supplier<CompletableFuture<Void>> load) {
+  /**
+   * Starts the first {@code load} of a table once other loads and reads leave room for it. Retries
+   * of failed loads leave room for other tables.
+   */
+  CompletableFuture<Void> limitLoad(boolean isRetry, Supplier<CompletableFuture<Void>> load) {
     return loads.runLoad(
         new Object(),
         BYTES_PER_LOAD,
-        LoadPriority.INTERACTIVE,
+        isRetry ? LoadPriority.BULK : LoadPriority.INTERACTIVE,
         scheduler,
         urgency -> awaitMemory().thenCompose(unused -> load.get()));
   }

@@ -59,7 +59,7 @@ public final class TableEngine implements TableBackend {
 
   private final String name;
   private final EngineResources resources;
-  private final ObjectStore store;
+  private final TableStore store;
   private final Scheduler scheduler;
   private final PartStore parts;
   private final LogReader log;
@@ -81,7 +81,7 @@ public final class TableEngine implements TableBackend {
   private volatile long lastUseNanos;
   private volatile boolean hasOpenedLease;
 
-  TableEngine(String name, ObjectStore store, EngineResources resources) {
+  TableEngine(String name, TableStore store, EngineResources resources) {
     this.name = name;
     this.store = store;
     this.resources = resources;
@@ -96,8 +96,11 @@ public final class TableEngine implements TableBackend {
         new HeadProbe(
             follower,
             scheduler,
-            load ->
-                resources.stateMemory().limitLoad(() -> load.get().thenRun(this::reportGrowth)));
+            (isRetry, load) ->
+                resources
+                    .stateMemory()
+                    .limitLoad(isRetry, () -> load.get().thenRun(this::reportGrowth)),
+            resources.gapProbePermits());
     versions =
         new VersionResolver(
             follower,
@@ -120,6 +123,7 @@ public final class TableEngine implements TableBackend {
             history,
             scheduler,
             settings.serverAddress(),
+            store::isPersistentlyThrottled,
             checkpointer::handleCreation);
     serverAddress = settings.serverAddress();
     server = !serverAddress.isEmpty();
@@ -129,6 +133,11 @@ public final class TableEngine implements TableBackend {
 
   @Override
   public CompletableFuture<CommitResponse> submitCommit(
+      CommitRequest request, RequestContext context) {
+    return store.runCommit(() -> checkStoreAndCommit(request, context));
+  }
+
+  private CompletableFuture<CommitResponse> checkStoreAndCommit(
       CommitRequest request, RequestContext context) {
     if (!request.hasStoreCheck()) {
       return decideCommit(request, context);

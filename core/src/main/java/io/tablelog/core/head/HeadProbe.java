@@ -3,6 +3,7 @@ package io.tablelog.core.head;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
+import io.tablelog.core.log.LogHint;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.TableState;
@@ -12,7 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * end, and a later one hedges a slow one. Thread-safe.
  */
 public final class HeadProbe {
+  /** Decides when a table that is not in memory may load. */
+  public interface FirstLoadLimiter {
+    /** Runs {@code load}. {@code isRetry} is true if an earlier load of the table has failed. */
+    CompletableFuture<Void> limitLoad(boolean isRetry, Supplier<CompletableFuture<Void>> load);
+  }
+
   private static final Duration MINIMUM_PROBE_SPACING = Duration.ofMillis(10);
 
   /** On a saturated server, more frequent probes would only slow each other down. */
@@ -44,7 +52,9 @@ public final class HeadProbe {
 
   private final LogFollower follower;
   private final Scheduler scheduler;
-  private final Function<Supplier<CompletableFuture<Void>>, CompletableFuture<Void>> loadLimiter;
+  private final FirstLoadLimiter loadLimiter;
+  private final Semaphore gapProbePermits;
+  private final AtomicBoolean hasStartedLoad = new AtomicBoolean();
 
   /** The futures of the callers that each probe in flight serves, by the probe's number. */
   private final TreeMap<Long, CompletableFuture<Void>> served = new TreeMap<>();
@@ -68,14 +78,20 @@ public final class HeadProbe {
   private long objectIntervalNanos = TYPICAL_OBJECT_INTERVAL.toNanos();
 
   public HeadProbe(LogFollower follower, Scheduler scheduler) {
-    this(follower, scheduler, Supplier::get);
+    this(
+        follower, scheduler, (isRetry, load) -> load.get(), new Semaphore(MAXIMUM_IN_FLIGHT_COUNT));
   }
 
-  /** Creates a probe that runs the first load of the table through {@code loadLimiter}. */
+  /**
+   * Creates a probe that runs the first load of the table through {@code loadLimiter}. A later
+   * search for a gap uses a listing if it gets none of {@code gapProbePermits}.
+   */
   public HeadProbe(
       LogFollower follower,
       Scheduler scheduler,
-      Function<Supplier<CompletableFuture<Void>>, CompletableFuture<Void>> loadLimiter) {
+      FirstLoadLimiter loadLimiter,
+      Semaphore gapProbePermits) {
+    this.gapProbePermits = gapProbePermits;
     this.loadLimiter = loadLimiter;
     this.follower = follower;
     this.scheduler = scheduler;
@@ -179,18 +195,34 @@ public final class HeadProbe {
 
   private CompletableFuture<Void> sendProbe(int windowSize) {
     if (follower.findState() == null) {
-      // A slow listing must not delay the loads of other tables, so it ends outside the limiter.
-      return loadLimiter
-          .apply(follower::catchUpBeyondGaps)
+      // An unavailable prefix or a slow listing must not delay the loads of other tables, so the
+      // hint is read before the limiter, and the listing ends after it.
+      CompletableFuture<Long> hint = LogHint.readHint(follower.getStore());
+      return hint.thenCompose(
+              unused ->
+                  loadLimiter.limitLoad(
+                      hasStartedLoad.getAndSet(true), () -> follower.catchUpBeyondGaps(hint)))
           .thenCompose(unused -> follower.awaitListing())
           .thenCompose(unused -> follower.catchUpWithListing());
     }
     if (mayMissGap()) {
-      return follower.catchUpWithListing().thenCompose(unused -> follower.catchUpBeyondGaps());
+      return follower.catchUpWithListing().thenCompose(unused -> searchBeyondGaps());
     }
     return windowSize < MAXIMUM_WINDOW_SIZE || isConfirmedWithin(LONG_BACKLOG_PERIOD)
         ? follower.catchUp(windowSize)
         : follower.catchUpFromHint();
+  }
+
+  /**
+   * If a thousand tables each sent a window of probes, the last would wait so long that their
+   * results were already too old, and all would start again.
+   */
+  private CompletableFuture<Void> searchBeyondGaps() {
+    CompletableFuture<Long> hint = LogHint.readHint(follower.getStore());
+    return gapProbePermits.tryAcquire()
+        ? Futures.callOperation(() -> follower.catchUpBeyondGaps(hint))
+            .whenComplete((unused, failure) -> gapProbePermits.release())
+        : follower.catchUpByListing(hint);
   }
 
   /**

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,14 +67,19 @@ final class ReplayCache {
       CheckpointReference base, long sequence) {
     List<CompletableFuture<TableState>> states =
         replays.asMap().computeIfAbsent(base, unused -> new ArrayList<>());
-    if (states.isEmpty()) {
-      states.add(loader.loadFrom(base, base.getSequence()).thenApply(Optional::orElseThrow));
-    }
-    for (long next = base.getSequence() + states.size(); next <= sequence; next++) {
-      states.add(
-          states
-              .get(states.size() - 1)
-              .thenCombineAsync(log.readFile(next), TableState::applyLogFile, executor));
+    while (base.getSequence() + states.size() <= sequence) {
+      // A shared read can run another load on this thread, so the list grows before it starts.
+      int index = states.size();
+      CompletableFuture<TableState> state = new CompletableFuture<>();
+      states.add(state);
+      Futures.observeOutcome(
+          Futures.callOperation(
+              () ->
+                  index == 0
+                      ? loader.loadFrom(base, base.getSequence()).thenApply(Optional::orElseThrow)
+                      : applyNextFile(states.get(index - 1), base.getSequence() + index)),
+          state::complete,
+          state::completeExceptionally);
     }
     long stateByteCount = HEAP_BYTES_PER_STATE * states.size();
     var unused =
@@ -87,6 +93,11 @@ final class ReplayCache {
                         states,
                         stateByteCount + newest.files().estimateHeapBytes(SORTED_COPY_COUNT)));
     return states.get((int) (sequence - base.getSequence()));
+  }
+
+  private CompletableFuture<TableState> applyNextFile(
+      CompletableFuture<TableState> previous, long sequence) {
+    return previous.thenCombineAsync(log.readFile(sequence), TableState::applyLogFile, executor);
   }
 
   /** The loader can replace a damaged checkpoint. Any other failure is the caller's. */

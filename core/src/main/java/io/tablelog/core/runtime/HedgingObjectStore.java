@@ -82,6 +82,11 @@ public final class HedgingObjectStore implements ObjectStore {
     return Duration.ofNanos(byteCount * NANOS_PER_BYTE);
   }
 
+  /** Returns whether the store has refused several recent requests because of their rate. */
+  public boolean isPersistentlyThrottled() {
+    return throttling.isPersistent();
+  }
+
   @Override
   public CompletableFuture<Optional<StoredObject>> getObject(String key) {
     return hedgeRequest(readDelay, 0, () -> store.getObject(key));

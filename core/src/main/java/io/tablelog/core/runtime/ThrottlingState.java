@@ -6,7 +6,12 @@ import java.time.Duration;
 final class ThrottlingState {
   private static final long THROTTLING_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final double REFUSAL_HALF_LIFE_NANOS = 10e9;
+  private static final double MIN_PERSISTENT_REFUSAL_COUNT = 2.5;
+  private static final long MAX_PERSISTENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Scheduler scheduler;
+  private double decayedRefusalCount;
   private volatile long endNanos;
 
   ThrottlingState(Scheduler scheduler) {
@@ -14,8 +19,19 @@ final class ThrottlingState {
     endNanos = scheduler.getNanoTime();
   }
 
-  void recordThrottling() {
+  synchronized void recordThrottling() {
+    decayedRefusalCount = countRecentRefusals() + 1;
     endNanos = scheduler.getNanoTime() + THROTTLING_PERIOD_NANOS;
+  }
+
+  synchronized boolean isPersistent() {
+    return countRecentRefusals() >= MIN_PERSISTENT_REFUSAL_COUNT
+        && scheduler.getNanoTime() - endNanos < MAX_PERSISTENCE_NANOS;
+  }
+
+  private double countRecentRefusals() {
+    long ageNanos = scheduler.getNanoTime() - endNanos + THROTTLING_PERIOD_NANOS;
+    return decayedRefusalCount * Math.pow(0.5, ageNanos / REFUSAL_HALF_LIFE_NANOS);
   }
 
   boolean isThrottling() {

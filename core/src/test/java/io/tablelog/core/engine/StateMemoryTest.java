@@ -3,6 +3,7 @@ package io.tablelog.core.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.expression.Predicates;
@@ -23,6 +24,7 @@ import io.tablelog.core.head.VersionResolver;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.lease.RefusalException;
 import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
@@ -40,12 +42,14 @@ import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,7 +107,7 @@ class StateMemoryTest {
     TABLE_NAMES.forEach(name -> writeTable(writer, name));
     OldStateMemory memory = new OldStateMemory(2 * MAX_STATE_BYTE_COUNT);
     List<VersionResolver> resolvers =
-        TABLE_NAMES.stream().map(name -> createResolver(name, memory)).toList();
+        TABLE_NAMES.stream().map(name -> createResolver(store, name, memory)).toList();
     TableVersion version = loadOlderVersion(resolvers.get(0));
     TableState state = loadOlderState(resolvers.get(0));
     assertThat(loadOlderVersion(resolvers.get(0))).isSameAs(version);
@@ -118,12 +122,34 @@ class StateMemoryTest {
   }
 
   @Test
+  void loadsTheRightOlderStateAfterALoadWithinAnother() {
+    writeTable(startServer(Long.MAX_VALUE), "t0");
+    List<VersionResolver> nestedResolvers = new ArrayList<>();
+    ObjectStore reentrant =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (!nestedResolvers.isEmpty() && arguments[0].equals("t0/" + LogFile.getKey(3))) {
+                var unused =
+                    nestedResolvers.remove(0).runAtSequence(3, CompletableFuture::completedFuture);
+              }
+              return method.invoke(store, arguments);
+            });
+    VersionResolver resolver = createResolver(reentrant, "t0", new OldStateMemory(Long.MAX_VALUE));
+    nestedResolvers.add(resolver);
+
+    assertThat(loadOlderState(resolver).getSequence()).isEqualTo(COMMIT_COUNT - 10);
+    assertThat(nestedResolvers).isEmpty();
+  }
+
+  @Test
   void loadsOnlyAsManyTablesAtOnceAsFit() {
     StateMemory memory = new StateMemory(40 << 20, scheduler, Map.of());
     List<CompletableFuture<Void>> startedLoads = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
       var unused =
           memory.limitLoad(
+              /* isRetry= */ false,
               () -> {
                 startedLoads.add(new CompletableFuture<>());
                 return Iterables.getLast(startedLoads);
@@ -134,6 +160,37 @@ class StateMemoryTest {
     startedLoads.get(0).completeExceptionally(new IllegalStateException("The load failed"));
     scheduler.runFor(Duration.ofMillis(1));
     assertThat(startedLoads).hasSize(3);
+  }
+
+  @Test
+  void loadsATableWhileTheStoreAnswersNoRequestOfOthers() {
+    writeTable(startServer(Long.MAX_VALUE), "healthy");
+    EnginePool server = startServerWithFaultyReads("t\\d/.*", CompletableFuture::new);
+    TABLE_NAMES.forEach(name -> repeatLoad(server, name));
+
+    assertThat(awaitResult(server.getEngine("healthy").confirmHead()).getVersion())
+        .isEqualTo(COMMIT_COUNT + 1);
+  }
+
+  @Test
+  void loadsATableWhileOthersRepeatFailedLoads() {
+    writeTable(startServer(Long.MAX_VALUE), "healthy");
+    Duration readTimeout = Duration.ofSeconds(10);
+    EnginePool server =
+        startServerWithFaultyReads(
+            "t\\d/log/.*",
+            () ->
+                scheduler
+                    .completeAfter(readTimeout)
+                    .thenRun(
+                        () -> {
+                          throw new StorageException("The read timed out", false);
+                        }));
+    TABLE_NAMES.forEach(name -> repeatLoad(server, name));
+    scheduler.runFor(readTimeout.multipliedBy(TABLE_NAMES.size()).plusSeconds(1));
+
+    assertThat(awaitResult(server.getEngine("healthy").confirmHead()).getVersion())
+        .isEqualTo(COMMIT_COUNT + 1);
   }
 
   @Test
@@ -189,17 +246,39 @@ class StateMemoryTest {
     return scans;
   }
 
+  private void repeatLoad(EnginePool server, String name) {
+    Futures.observeOutcome(
+        server.getEngine(name).confirmHead(), state -> {}, failure -> repeatLoad(server, name));
+  }
+
+  /** The server loads three tables at once. Reads of matching keys get {@code response}. */
+  private EnginePool startServerWithFaultyReads(
+      String keyPattern, Supplier<CompletableFuture<?>> response) {
+    return startServer(
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getObject") && arguments[0].toString().matches(keyPattern)
+                    ? response.get()
+                    : method.invoke(store, arguments)),
+        50 << 20);
+  }
+
   private EnginePool startServer(long maxStateByteCount) {
+    return startServer(store, maxStateByteCount);
+  }
+
+  private EnginePool startServer(ObjectStore warehouse, long maxStateByteCount) {
     return new EnginePool(
-        store,
+        warehouse,
         scheduler,
         EngineSettings.createDefault().withServerAddress("server:1"),
         PartCache.DEFAULT_PART_BYTE_COUNT,
         maxStateByteCount);
   }
 
-  private VersionResolver createResolver(String name, OldStateMemory memory) {
-    ObjectStore tableStore = new PrefixedObjectStore(store, name);
+  private VersionResolver createResolver(ObjectStore root, String name, OldStateMemory memory) {
+    ObjectStore tableStore = new PrefixedObjectStore(root, name);
     LogReader log = new LogReader(name, tableStore, new LogCache(1 << 20));
     StateLoader loader =
         new StateLoader(log, new PartStore(tableStore, new PartCache(1 << 20), scheduler));
