@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.CachedTables;
+import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -120,6 +122,21 @@ class CachedTableTest extends SparkFixture {
     if (!statement.equals("CACHE TABLE t")) {
       runSql("CACHE TABLE t");
     }
+    SparkSession session = insertDuringCaching(other -> other.sql(statement));
+    assertThat(queryRows("TABLE t")).contains("9");
+    assertThat(formatRows(session.table("t"))).contains("9");
+  }
+
+  @Test
+  void showsInsertThatCommitsDuringCacheTableCall() throws Exception {
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    SparkSession session = insertDuringCaching(other -> other.catalog().cacheTable("t"));
+    KnownBugs.expectFailure(
+        "spark-cache-table-misses-concurrent-write",
+        () -> assertThat(formatRows(session.table("t"))).contains("9"));
+  }
+
+  private SparkSession insertDuringCaching(Consumer<SparkSession> cacheTable) throws Exception {
     FutureTask<Boolean> insert =
         new FutureTask<>(runConcurrently("INSERT INTO t VALUES (9)"), true);
     Thread writer =
@@ -142,12 +159,11 @@ class CachedTableTest extends SparkFixture {
         };
     SparkSession session = createSession();
     session.experimental().extraOptimizations_$eq(Seqs.collect(Stream.of(insertDuringRefresh)));
-    session.sql(statement);
+    cacheTable.accept(session);
 
     assertThat(writer.getState()).isNotEqualTo(Thread.State.NEW);
     insert.get();
-    assertThat(queryRows("TABLE t")).contains("9");
-    assertThat(formatRows(session.table("t"))).contains("9");
+    return session;
   }
 
   private static boolean runsClass(Thread thread, Class<?> type) {

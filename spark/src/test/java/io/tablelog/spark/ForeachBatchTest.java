@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
+import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -113,6 +114,29 @@ class ForeachBatchTest extends StreamFixture {
     runSql("RESET spark.tablelog.writerId", "INSERT INTO input VALUES (4, 'a')");
     assertThatThrownBy(() -> runQuery(readInput(), delete))
         .hasStackTraceContaining("with other rows");
+  }
+
+  @Test
+  void identifiesCollectedValuesInACondition() throws Exception {
+    VoidFunction2<Dataset<Row>, Long> delete =
+        (rows, epoch) -> {
+          long id = rows.count();
+          runOnAnotherThread(
+              Executors.callable(
+                  () ->
+                      runSql(
+                          "SET spark.tablelog.writerId=erasure",
+                          "SET spark.tablelog.batchNumber=100",
+                          "DELETE FROM output WHERE id = " + id)));
+        };
+    runQuery(readInput(), delete);
+    deleteCheckpoint();
+    runSql("RESET spark.tablelog.writerId", "INSERT INTO input VALUES (4, 'a')");
+    KnownBugs.expectFailure(
+        "spark-foreachbatch-collected-rows-dropped",
+        () ->
+            assertThatThrownBy(() -> runQuery(readInput(), delete))
+                .hasStackTraceContaining("with other rows"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.testing.KnownBugs;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,6 +163,23 @@ class StreamWriterIdTest extends StreamFixture {
     spark.range(5, 6).write().parquet(directory + "/ids/second");
     assertThatThrownBy(() -> runStream(defineQuery.get(), "output", "second", Map.of()))
         .hasMessageContaining(RERUN_ERROR);
+  }
+
+  @Test
+  void refusesNewCheckpointOfADeduplicationAfterAddColumn() throws Exception {
+    runStream(readInput().dropDuplicates().select("id", "p"), "output", "first", Map.of());
+    runSql("ALTER TABLE input ADD COLUMN unused INT");
+    KnownBugs.expectFailure(
+        "spark-new-checkpoint-after-add-column-doubles-rows",
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        runStream(
+                            readInput().dropDuplicates().select("id", "p"),
+                            "output",
+                            "second",
+                            Map.of()))
+                .hasMessageContaining(RERUN_ERROR));
   }
 
   @Test
