@@ -157,8 +157,7 @@ final class ConditionalChange extends LocalStatement {
           fields.add(field);
           columns.add(sql + " AS " + quoteName(field.name()));
         });
-    try (LocalFiles local =
-        new LocalFiles(session, table, scope, files, /* isolatesDeletedRows= */ true)) {
+    try (LocalFiles local = new LocalFiles(session, table, scope, files)) {
       String rows =
           local.selectRowsWithPositions(
               files, Map.of(FILE_NUMBER, file -> requireNonNull(fileNumbers.get(file))));

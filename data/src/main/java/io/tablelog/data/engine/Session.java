@@ -21,9 +21,6 @@ public final class Session implements AutoCloseable {
       Pattern.compile(
           "(Parser|Binder|Catalog|Conversion|Invalid Input|Out of Range|Not implemented) Error: ");
 
-  private static final Pattern DATA_INDEPENDENT_ERROR =
-      Pattern.compile("(Parser|Binder|Catalog|Out of Memory) Error: ");
-
   private final Database database;
   private final DuckDBConnection connection;
   private final Path directory;
@@ -113,12 +110,6 @@ public final class Session implements AutoCloseable {
     return matcher.lookingAt()
         ? new IllegalArgumentException(message.substring(matcher.end()).strip(), error)
         : new TablelogException(message.strip(), error);
-  }
-
-  /** Returns whether DuckDB may have raised {@code failure} because of the value of a row. */
-  public static boolean isEvaluationError(RuntimeException failure) {
-    return failure.getCause() instanceof SQLException error
-        && !DATA_INDEPENDENT_ERROR.matcher(String.valueOf(error.getMessage())).lookingAt();
   }
 
   @Override

@@ -31,12 +31,9 @@ public final class Sql {
    * misleadingIndexes} passes through a lambda, which hides its Parquet bounds from the optimizer.
    */
   public static String formatParquetColumn(int index, Set<Integer> misleadingIndexes) {
-    return misleadingIndexes.contains(index) ? hideBounds("c" + index) : "c" + index;
-  }
-
-  /** Returns an expression with the value of {@code expression}, but without its statistics. */
-  public static String hideBounds(String expression) {
-    return "list_transform([" + expression + "], lambda hidden: hidden)[1]";
+    return misleadingIndexes.contains(index)
+        ? "list_transform([c" + index + "], lambda hidden: hidden)[1]"
+        : "c" + index;
   }
 
   public static String quoteName(String name) {

@@ -49,27 +49,14 @@ public final class LocalFiles implements AutoCloseable {
   private final ScanScope scope;
   private final TableReader reader;
   private final Path directory;
-  private final boolean isolatesDeletedRows;
   private final Map<DataFile, LocalFile> localFiles = new HashMap<>();
 
   private record ScanKey(Layout layout, boolean hasDeletedRows) {}
 
-  /**
-   * Makes {@code scope} of {@code files} readable.
-   *
-   * @param isolatesDeletedRows whether to hide the columns of files with deleted rows from DuckDB's
-   *     optimizer, which slows their scan. It otherwise evaluates some functions that can fail,
-   *     such as {@code epoch_ns} and {@code LIKE ... ESCAPE}, on deleted values.
-   */
-  public LocalFiles(
-      Session session,
-      Table table,
-      ScanScope scope,
-      List<DataFile> files,
-      boolean isolatesDeletedRows) {
+  /** Makes {@code scope} of {@code files} readable. */
+  public LocalFiles(Session session, Table table, ScanScope scope, List<DataFile> files) {
     Database database = session.getDatabase();
     this.scope = scope;
-    this.isolatesDeletedRows = isolatesDeletedRows;
     this.reader =
         new TableReader(scope.definition(), table.getObjectStore(), database.getFileStores());
     this.directory = session.createDirectory();
@@ -141,7 +128,7 @@ public final class LocalFiles implements AutoCloseable {
             .formatted(hasDeletedRows(files) ? "SECURE" : "", quoteName(name), rows));
   }
 
-  public static boolean hasDeletedRows(List<DataFile> files) {
+  private static boolean hasDeletedRows(List<DataFile> files) {
     return files.stream().anyMatch(file -> file.getDeletedRowCount() > 0);
   }
 
@@ -198,10 +185,7 @@ public final class LocalFiles implements AutoCloseable {
     Optional<String> stored =
         new ColumnProjection(scope.definition(), layout.hasFieldIds())
             .projectColumn(layout.root(), layout.misleadingIndexes(), field);
-    if (isolatesDeletedRows && hasDeletedRows(files)) {
-      stored = stored.map(Sql::hideBounds);
-    }
-    if ((isolatesDeletedRows || field.type() instanceof StructType) && hasDeletedRows(files)) {
+    if (field.type() instanceof StructType && hasDeletedRows(files)) {
       // DuckDB pushes the cast of a struct member through a secure view, below the anti-join.
       stored = stored.map("__internal_barrier(%s)"::formatted);
     }

@@ -25,31 +25,10 @@ import java.util.function.Function;
 
 /** Runs a SELECT statement over views of the files that the log says may match. */
 public final class QueryRunner {
-  private final boolean isolatesDeletedRows;
-  private final Map<String, String> viewNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private boolean hasDeletedRows;
-
-  private QueryRunner(boolean isolatesDeletedRows) {
-    this.isolatesDeletedRows = isolatesDeletedRows;
-  }
+  private QueryRunner() {}
 
   /** Reads each table of the statement at the one version that {@code snapshotSelector} returns. */
   public static QueryResult runQuery(
-      Database database, Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
-    QueryRunner runner = new QueryRunner(/* isolatesDeletedRows= */ false);
-    try {
-      return runner.runAttempt(database, catalog, sql, snapshotSelector);
-    } catch (RuntimeException e) {
-      if (!runner.hasDeletedRows || !Session.isEvaluationError(e)) {
-        throw e;
-      }
-      // A deleted value may have caused the error, and be in its message.
-      return new QueryRunner(/* isolatesDeletedRows= */ true)
-          .runAttempt(database, catalog, sql, snapshotSelector);
-    }
-  }
-
-  private QueryResult runAttempt(
       Database database, Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
     Session session = database.openSession();
     try {
@@ -58,12 +37,14 @@ public final class QueryRunner {
       session.executeSql("SET late_materialization_max_rows = 0");
       SelectStatement statement = new SelectStatement(session, sql);
       List<QueryResult.Scan> scans = new ArrayList<>();
+      Map<String, String> viewNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
       for (String name : statement.getTableNames()) {
         findTable(catalog, statement, name)
             .ifPresent(
                 table ->
                     scans.add(
-                        createView(session, statement, table, snapshotSelector.apply(table))));
+                        createView(
+                            session, statement, table, snapshotSelector.apply(table), viewNames)));
       }
       return new QueryResult(session, sql, scans);
     } catch (RuntimeException e) {
@@ -88,8 +69,12 @@ public final class QueryRunner {
     }
   }
 
-  private QueryResult.Scan createView(
-      Session session, SelectStatement statement, Table table, Snapshot snapshot) {
+  private static QueryResult.Scan createView(
+      Session session,
+      SelectStatement statement,
+      Table table,
+      Snapshot snapshot,
+      Map<String, String> viewNames) {
     String otherName = viewNames.put(table.getName(), table.getName());
     checkArgument(
         otherName == null,
@@ -100,13 +85,11 @@ public final class QueryRunner {
     Schema schema = definition.getSchema();
     Predicate predicate = statement.derivePredicate(table.getName(), schema);
     List<DataFile> files = snapshot.scanFiles(predicate);
-    hasDeletedRows |= LocalFiles.hasDeletedRows(files);
     ScanScope scope =
         ScanScope.ofColumns(definition, statement.findUsedColumns(schema))
             .withPredicate(predicate.bindToSchema(schema));
     // The session deletes the downloads when the result is closed.
-    String rows =
-        new LocalFiles(session, table, scope, files, isolatesDeletedRows).selectRows(files);
+    String rows = new LocalFiles(session, table, scope, files).selectRows(files);
     LocalFiles.createView(session, table.getName(), rows, files);
     return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
   }
