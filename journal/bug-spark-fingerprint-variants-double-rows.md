@@ -7,4 +7,4 @@
   fingerprint.
 - **Fix:** None was attempted.
 - **Cost:** None.
-- **Test:** None.
+- **Test:** `StreamWriterIdTest.refusesNewCheckpointAfterAnEditWithoutInput`, which is expected to fail.

@@ -6,4 +6,4 @@
   writes.
 - **Fix:** None was attempted.
 - **Cost:** None.
-- **Test:** None.
+- **Test:** `MultiInsertTest.readsTheSameVersionInADirectoryBranch`, which is expected to fail.

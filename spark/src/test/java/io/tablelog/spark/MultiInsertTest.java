@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.testing.KnownBugs;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,17 @@ class MultiInsertTest extends SparkFixture {
         """;
     runSql(statement, statement);
     assertIds("0", "1", "2", "11", "12");
+  }
+
+  @Test
+  void readsTheSameVersionInADirectoryBranch(@TempDir Path archive) {
+    runSql(
+        "FROM t INSERT OVERWRITE t SELECT * WHERE id >= 2 INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT id WHERE id < 2"
+            .formatted(archive));
+    long archivedRowCount = spark.read().parquet(archive.toString()).count();
+    KnownBugs.expectFailure(
+        "spark-multi-insert-directory-reads-own-commit",
+        () -> assertThat(archivedRowCount).isEqualTo(2));
   }
 
   @Test

@@ -183,6 +183,18 @@ class StreamWriterIdTest extends StreamFixture {
   }
 
   @Test
+  void refusesNewCheckpointAfterAnEditWithoutInput() throws Exception {
+    copyInput("first");
+    runStream(readInput().where("id > 0"), "output", "first", Map.of());
+    KnownBugs.expectFailure(
+        "spark-fingerprint-variants-double-rows",
+        () ->
+            assertThatThrownBy(
+                    () -> runStream(readInput().where("id > 0"), "output", "second", Map.of()))
+                .hasMessageContaining(RERUN_ERROR));
+  }
+
+  @Test
   void refusesNewCheckpointOfAnEditedQuery() throws Exception {
     copyInput("first");
     for (int id = 4; id <= 5; id++) {
