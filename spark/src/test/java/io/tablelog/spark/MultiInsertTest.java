@@ -37,7 +37,7 @@ class MultiInsertTest extends SparkFixture {
   }
 
   @Test
-  void readsTheSameVersionInADirectoryBranch(@TempDir Path archive) {
+  void readsTheSameVersionInADirectoryBranch(@TempDir Path archive) throws Exception {
     runSql(
         "FROM t INSERT OVERWRITE t SELECT * WHERE id >= 2 INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT id WHERE id < 2"
             .formatted(archive));

@@ -1,11 +1,12 @@
 package io.tablelog.core.engine;
 
+import com.google.common.base.Suppliers;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.StoreProbe;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.runtime.Scheduler;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** What the engines of one pool share. */
 record EngineResources(
@@ -18,7 +19,7 @@ record EngineResources(
     PlanQueue planQueue,
     PlanQueue scanQueue,
     StateMemory stateMemory,
-    long instanceId) {
+    Supplier<Long> instanceId) {
   /** The tables that may search for a gap with a window of probes at one time. */
   static final int MAX_GAP_PROBE_COUNT = 4;
 
@@ -38,6 +39,6 @@ record EngineResources(
         PlanQueue.createForReads(scheduler),
         PlanQueue.createForScans(scheduler),
         stateMemory,
-        ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+        Suppliers.memoize(scheduler::nextRandomLong));
   }
 }

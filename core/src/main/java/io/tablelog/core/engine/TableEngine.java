@@ -150,12 +150,13 @@ public final class TableEngine implements TableBackend {
                         CommitResponse.newBuilder().setMissingKey(missingKey.get()).build())
                     : decideCommit(request.toBuilder().clearStoreCheck().build(), context))
         .thenApply(
-            response -> response.toBuilder().setServerInstanceId(resources.instanceId()).build());
+            response ->
+                response.toBuilder().setServerInstanceId(resources.instanceId().get()).build());
   }
 
   private CompletableFuture<Optional<String>> findMissingKey(CommitRequest request) {
     StoreCheck check = request.getStoreCheck();
-    return check.getChecksObjects() && check.getVerifiedInstanceId() != resources.instanceId()
+    return check.getChecksObjects() && check.getVerifiedInstanceId() != resources.instanceId().get()
         ? AddedObjects.findMissingKey(store, request.getRecord().getEntry().getData().getAdded())
         : CompletableFuture.completedFuture(Optional.empty());
   }
