@@ -40,7 +40,7 @@ class SimulationTest {
 
   /** Each of these seeds once failed. The journal says why. */
   @ParameterizedTest
-  @ValueSource(longs = {933, 1337, 1824, 5521, 7465, 21073, 1083275, 4022664, 4053271})
+  @ValueSource(longs = {880, 933, 1337, 1824, 5521, 7465, 21073, 1083275, 4022664, 4053271})
   void keepsThePromisesOnSeedsThatFailed(long seed) {
     assertThat(runSeed(seed).cluster.model.getHead().number()).isPositive();
   }

@@ -13,6 +13,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,21 +51,25 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
 
   private CompletableFuture<Void> sweepFormat(int icebergFormat) {
     List<ExportReference> currentExports = snapshot.state().getHeader().getExportsList();
-    List<ExportReference> oldestExports =
-        snapshot.state().getLeases().values().stream()
-            .filter(lease -> lease.getHolder().getKind() == LeaseHolder.Kind.EXPORT)
-            .min(LeaseIds.OPENING_ORDER)
-            .map(Lease::getPinnedExportsList)
-            .orElse(currentExports);
     ExportReference current = Exports.getExport(currentExports, icebergFormat);
     return listObjects(ExportKeys.getFormatPrefix(icebergFormat))
         .thenCompose(
             objects ->
                 CompletableFuture.allOf(
-                    deleteUnusedObjects(objects, Exports.getExport(oldestExports, icebergFormat)),
+                    deleteUnusedObjects(objects, getOldestExport(snapshot.state(), icebergFormat)),
                     withdrawIfAbandoned(objects, current),
                     withdrawIfStalled(current),
                     withdrawIfDamaged(objects, current)));
+  }
+
+  private static ExportReference getOldestExport(TableState state, int icebergFormat) {
+    List<ExportReference> oldestExports =
+        state.getLeases().values().stream()
+            .filter(lease -> lease.getHolder().getKind() == LeaseHolder.Kind.EXPORT)
+            .min(LeaseIds.OPENING_ORDER)
+            .map(Lease::getPinnedExportsList)
+            .orElse(state.getHeader().getExportsList());
+    return Exports.getExport(oldestExports, icebergFormat);
   }
 
   /** Deletes nothing if the root of {@code oldest} is unreadable. */
@@ -123,7 +128,17 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
             : objects.stream()
                 .filter(object -> getGeneration(object) == current.getGeneration() + 1)
                 .anyMatch(object -> object.lastModified().isBefore(cutoff));
-    return isAbandoned ? withdrawExport(current) : completedFuture(false);
+    if (!isAbandoned) {
+      return completedFuture(false);
+    }
+    return withdrawExport(current)
+        .thenCompose(unused -> context.engine().confirmHead())
+        .thenApply(head -> getOldestExport(head, current.getIcebergFormat()))
+        .thenCompose(
+            oldest ->
+                oldest.getGeneration() > current.getGeneration()
+                    ? deleteUnusedObjects(objects, oldest)
+                    : completedFuture(null));
   }
 
   /**
