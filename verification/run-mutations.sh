@@ -6,6 +6,9 @@
 set -euo pipefail
 source "$(dirname "$0")/build-class-path.sh"
 max_seed_count=20000
+# Most seeded bugs fail within a few hundred seeds, before one JVM could use many processors.
+processors_per_job=4
+job_count=$((($(nproc) + processors_per_job - 1) / processors_per_job))
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
@@ -13,11 +16,11 @@ trap 'rm -rf "$work_directory"' EXIT
 # fails, and then prints the lowest one with its violation.
 find_failing_seed() {
   # shellcheck disable=SC2086 # JAVA_OPTIONS holds several words.
-  { java -XX:+UseParallelGC -Xmx4g ${JAVA_OPTIONS:-} -Dsimulation.stopAtFailure=true \
-    -Dsimulation.overload="$is_overload" \
+  { java -XX:+UseParallelGC -Xmx2g -XX:ActiveProcessorCount=$processors_per_job ${JAVA_OPTIONS:-} \
+    -Dsimulation.stopAtFailure=true -Dsimulation.overload="$is_overload" \
     -cp "$1:$class_path" "${SEED_RUNNER:-io.tablelog.verification.SimulationRunner}" "$2" "$3" || true; } \
-    > "$work_directory/output" 2> /dev/null
-  grep -m 1 '^seed ' "$work_directory/output"
+    > "$copy/output" 2> /dev/null
+  grep -m 1 '^seed ' "$copy/output"
 }
 
 # Takes a directory of overriding classes. Succeeds only if the patch's scenario, or else one of the
@@ -30,6 +33,29 @@ find_violation() {
   fi
 }
 
+# Takes the name of a seeded bug, and creates NAME.detected if only the patched code fails.
+check_mutation() {
+  local name=$1 patch_file="$PWD/$module/mutations/$1.patch" copy="$work_directory/$1"
+  local is_overload scenario violation seed
+  [[ $name == overload-* ]] && is_overload=true || is_overload=false
+  scenario=$(sed -n 's/^Scenario: //p' "$patch_file")
+  mkdir -p "$copy/classes"
+  sed -n 's|^--- a/||p' "$patch_file" | tar -cf - -T - | tar -xf - -C "$copy"
+  patch --silent --strip=1 --directory="$copy" < "$patch_file"
+  find "$copy" -name '*.java' -exec javac -proc:none -nowarn -cp "$class_path" -d "$copy/classes" {} +
+  if ! violation=$(find_violation "$copy/classes" 0 "$max_seed_count"); then
+    echo "MISSED   $name: all of $max_seed_count seeds passed"
+    return
+  fi
+  seed=${violation#seed }
+  if find_violation "$work_directory" "${seed%%:*}" 1; then
+    echo "That run also fails without $name" >&2
+    return
+  fi
+  echo "detected $name: ${violation:0:160}"
+  touch "$copy.detected"
+}
+
 names=("$@")
 if ((${#names[@]} == 0)); then
   for patch_file in "$module"/mutations/*.patch; do
@@ -37,26 +63,17 @@ if ((${#names[@]} == 0)); then
   done
 fi
 
-missed_count=0
 for name in "${names[@]}"; do
-  patch_file="$PWD/$module/mutations/$name.patch"
-  [[ $name == overload-* ]] && is_overload=true || is_overload=false
-  scenario=$(sed -n 's/^Scenario: //p' "$patch_file")
-  copy="$work_directory/$name"
-  mkdir -p "$copy/classes"
-  sed -n 's|^--- a/||p' "$patch_file" | tar -cf - -T - | tar -xf - -C "$copy"
-  patch --silent --strip=1 --directory="$copy" < "$patch_file"
-  find "$copy" -name '*.java' -exec javac -proc:none -nowarn -cp "$class_path" -d "$copy/classes" {} +
-  if violation=$(find_violation "$copy/classes" 0 "$max_seed_count"); then
-    seed=${violation#seed }
-    if find_violation "$work_directory" "${seed%%:*}" 1; then
-      echo "That run also fails without $name" >&2
-      exit 1
-    fi
-    echo "detected $name: ${violation:0:160}"
-  else
-    echo "MISSED   $name: all of $max_seed_count seeds passed"
-    missed_count=$((missed_count + 1))
-  fi
+  while (($(jobs -pr | wc -l) >= job_count)); do wait -n || true; done
+  check_mutation "$name" &
 done
-((missed_count == 0))
+wait
+
+failed_names=()
+for name in "${names[@]}"; do
+  [[ -e $work_directory/$name.detected ]] || failed_names+=("$name")
+done
+if ((${#failed_names[@]} > 0)); then
+  echo "Not detected: ${failed_names[*]}" >&2
+  exit 1
+fi
