@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.MapMaker;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
@@ -38,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -56,6 +59,10 @@ public final class AsyncCatalog {
   private final LeaseManager leases;
   private final PartCache partCache;
   private final PlanCache plans = new PlanCache();
+
+  /** By table name, the highest version that a handle has seen, for as long as one is reachable. */
+  private final ConcurrentMap<String, AtomicLong> highestVersions =
+      new MapMaker().weakValues().makeMap();
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
   public AsyncCatalog(
@@ -405,6 +412,7 @@ public final class AsyncCatalog {
         service,
         parts,
         plans,
+        highestVersions.computeIfAbsent(target.table(), name -> new AtomicLong()),
         settings.requestTimeout(),
         version,
         definitionVersion,

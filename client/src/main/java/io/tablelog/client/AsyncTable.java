@@ -103,7 +103,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Snapshot> getSnapshot(Duration maxStaleness) {
-    return Futures.callOperation(() -> session.readSnapshot(TableSession.selectHead(maxStaleness)));
+    return Futures.callOperation(() -> session.readSnapshot(session.selectHead(maxStaleness)));
   }
 
   public CompletableFuture<Snapshot> getSnapshotAt(long version) {
@@ -116,8 +116,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<ScanPlan> planScan(Predicate predicate, Duration maxStaleness) {
-    return startPlan(
-        () -> TableSession.selectHead(maxStaleness), predicate, StatisticsSelection.NONE);
+    return startPlan(() -> session.selectHead(maxStaleness), predicate, StatisticsSelection.NONE);
   }
 
   /** Plans on a retained version, in one round trip unless the plan is paged. */

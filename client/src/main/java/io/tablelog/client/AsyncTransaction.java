@@ -492,7 +492,7 @@ public final class AsyncTransaction {
 
   private CompletableFuture<List<Change>> advanceToHead() {
     return session
-        .readSnapshot(TableSession.selectHead(Duration.ZERO))
+        .readSnapshot(session.selectHead(Duration.ZERO))
         .thenCompose(head -> advanceTo(head, ChangesResponse.getDefaultInstance()));
   }
 

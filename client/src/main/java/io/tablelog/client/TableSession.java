@@ -62,6 +62,9 @@ final class TableSession {
   private final PlanCache plans;
   private final AtomicLong highestVersion;
 
+  /** The highest version that any of the catalog's handles of this table has seen. */
+  private final AtomicLong catalogVersion;
+
   private final AtomicReference<KnownDefinition> known;
   private volatile boolean enforcesDefinitionVersion = true;
 
@@ -70,6 +73,7 @@ final class TableSession {
       TableService service,
       PartStore parts,
       PlanCache plans,
+      AtomicLong catalogVersion,
       Duration requestTimeout,
       long version,
       long definitionVersion,
@@ -82,6 +86,8 @@ final class TableSession {
     this.plans = plans;
     this.highestVersion = new AtomicLong(version);
     this.known = new AtomicReference<>(new KnownDefinition(definitionVersion, definition));
+    this.catalogVersion = catalogVersion;
+    catalogVersion.accumulateAndGet(version, Math::max);
   }
 
   String getName() {
@@ -124,13 +130,15 @@ final class TableSession {
     return getKnownDefinition().definition();
   }
 
-  static ReadRequest.Builder selectHead(Duration maxStaleness) {
+  ReadRequest.Builder selectHead(Duration maxStaleness) {
     checkArgument(!maxStaleness.isNegative(), "maxStaleness=%s must not be negative", maxStaleness);
     long maxStalenessMs =
         Comparators.min(maxStaleness, Duration.ofMillis(UNBOUNDED_STALENESS_MS)).toMillis();
     return maxStalenessMs == 0
         ? ReadRequest.newBuilder()
-        : ReadRequest.newBuilder().setMaxStalenessMs(maxStalenessMs);
+        : ReadRequest.newBuilder()
+            .setMaxStalenessMs(maxStalenessMs)
+            .setMinimumVersion(catalogVersion.get());
   }
 
   /** Selects {@code version} or any later one, which a responder can usually give from memory. */
@@ -315,6 +323,7 @@ final class TableSession {
   /** Makes later head reads return at least the committed {@code version}. */
   void recordVersion(long version) {
     highestVersion.accumulateAndGet(version, Math::max);
+    catalogVersion.accumulateAndGet(version, Math::max);
   }
 
   void recordDefinition(long version, TableDefinition definition) {
@@ -447,6 +456,7 @@ final class TableSession {
                     version,
                     request.getMinimumVersion());
               }
+              catalogVersion.accumulateAndGet(version, Math::max);
               if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
                 return repeatRead(request, repetitionNumber + 1, context);
               }
