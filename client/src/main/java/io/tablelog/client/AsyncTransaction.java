@@ -56,6 +56,9 @@ public final class AsyncTransaction {
   /** The schemas of earlier read versions, with which files may have been written. */
   private final Set<Schema> earlierSchemas = new LinkedHashSet<>();
 
+  /** The checks for files that may have been written with an alteration that was then replaced. */
+  private final List<DefinitionCheck> replacedAlterationChecks = new ArrayList<>();
+
   private volatile boolean hasReturnedAllocator;
 
   private final Set<BoundPredicate> reads = new LinkedHashSet<>();
@@ -68,6 +71,7 @@ public final class AsyncTransaction {
   private long restoredVersion;
   private boolean dependsOnFileLayout;
   private @Nullable AlterTable alteration;
+  private DefinitionCheck alteredFieldsCheck = DefinitionCheck.NONE;
 
   /** Schema changes that the read version's definition already reflects. */
   private List<SchemaChange> redundantChanges = List.of();
@@ -137,6 +141,9 @@ public final class AsyncTransaction {
       commit.checkModifiable();
       TableDefinition altered =
           snapshot.getDefinition().applyChanges(changes.toArray(SchemaChange[]::new));
+      if (alteration != null && mayHaveFiles()) {
+        replacedAlterationChecks.add(alteredFieldsCheck);
+      }
       if (altered.equals(snapshot.getDefinition())) {
         alteration = null;
         redundantChanges = List.copyOf(changes);
@@ -145,6 +152,9 @@ public final class AsyncTransaction {
       TableFormats.requireVersion2(
           snapshot.getFormat(), session.getName(), "A write that changes the schema");
       redundantChanges = List.of();
+      alteredFieldsCheck =
+          DefinitionChecks.requireChangedFields(
+              snapshot.getDefinition().getSchema(), altered.getSchema());
       alteration =
           AlterTable.newBuilder()
               .setBaseDefinitionVersion(snapshot.getDefinitionVersion())
@@ -433,8 +443,19 @@ public final class AsyncTransaction {
       if (!redundantChanges.isEmpty()) {
         checks.add(DefinitionChecks.requireNoEffect(redundantChanges));
       }
+      if (!reads.isEmpty()) {
+        checks.add(
+            DefinitionChecks.rejectWidenedFloats(
+                snapshot.getDefinition().getSchema(),
+                new BoundPredicate.Or(List.copyOf(reads)).getFieldIds()));
+      }
+      TableDefinition altered = alteration == null ? null : getDefinition();
+      if (commit.hasAddedFiles()) {
+        replacedAlterationChecks.forEach(
+            check ->
+                checks.add(current -> check.findConflict(altered == null ? current : altered)));
+      }
       if (isWrite && commit.hasAddedVectors()) {
-        TableDefinition altered = alteration == null ? null : getDefinition();
         checks.add(
             current ->
                 TableProperties.allowsDeletionVectors(altered == null ? current : altered)
@@ -574,10 +595,14 @@ public final class AsyncTransaction {
       checkState(
           snapshot.getVersion() == readVersion && reads.size() == readCount,
           "The transaction was used while advance() was running");
-      if (hasReturnedAllocator || commit.hasAddedFiles()) {
+      if (mayHaveFiles()) {
         earlierSchemas.add(snapshot.getDefinition().getSchema());
       }
       snapshot = head;
     }
+  }
+
+  private boolean mayHaveFiles() {
+    return hasReturnedAllocator || commit.hasAddedFiles();
   }
 }

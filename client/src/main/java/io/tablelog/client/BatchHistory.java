@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.batch.SourceIds;
+import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.log.LogRedaction;
@@ -63,7 +64,10 @@ final class BatchHistory {
   }
 
   CompletableFuture<List<String>> listWriterIds(String prefix) {
-    return collectWriterIds(ReadRequest.newBuilder(), prefix, new ArrayList<>());
+    return collectWriterIds(ReadRequest.newBuilder(), prefix, new ArrayList<>())
+        .thenApply(
+            writerIds ->
+                writerIds.stream().filter(writerId -> !BatchId.isGenerated(writerId)).toList());
   }
 
   private CompletableFuture<List<String>> collectWriterIds(
@@ -72,7 +76,14 @@ final class BatchHistory {
         writerIds.isEmpty()
             ? prefix + Character.toString(Character.MAX_CODE_POINT)
             : writerIds.get(writerIds.size() - 1);
-    return lookUpBatch(selection.setIncludesPrecedingWriters(true), BatchId.of(upperBound, 0))
+    // The bound may be reserved or too long for a BatchId.
+    BatchKey bound =
+        BatchKey.newBuilder()
+            .setIncarnation(session.getIncarnation())
+            .setWriterId(upperBound)
+            .build();
+    return session
+        .sendRead(selection.setIncludesPrecedingWriters(true).setBatch(bound))
         .thenCompose(
             response -> {
               List<String> matches =

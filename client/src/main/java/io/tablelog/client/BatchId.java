@@ -34,7 +34,7 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
    */
   public static BatchId of(String writerId, long batchNumber) {
     checkArgument(
-        !writerId.startsWith(GENERATED_PREFIX),
+        !isGenerated(writerId),
         "writerId=%s starts with the reserved prefix %s",
         writerId,
         GENERATED_PREFIX);
@@ -48,6 +48,10 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
 
   /** Returns whether the library generated this id, for a commit whose caller gave none. */
   public boolean isGenerated() {
+    return isGenerated(writerId);
+  }
+
+  static boolean isGenerated(String writerId) {
     return writerId.startsWith(GENERATED_PREFIX);
   }
 

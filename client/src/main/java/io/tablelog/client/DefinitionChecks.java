@@ -1,8 +1,12 @@
 package io.tablelog.client;
 
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The definition checks that the client adds by itself. */
 final class DefinitionChecks {
@@ -27,5 +31,63 @@ final class DefinitionChecks {
         return Optional.of(String.valueOf(illegal.getMessage()));
       }
     };
+  }
+
+  /**
+   * Accepts only a definition that has the additions and widenings from {@code base} to {@code
+   * written}, under the same field ids. Any other change may have taken an id that was not
+   * committed.
+   */
+  static DefinitionCheck requireChangedFields(Schema base, Schema written) {
+    return current ->
+        written.getFieldsById().values().stream()
+            .filter(field -> !keepsChange(field, base, written, current.getSchema()))
+            .findFirst()
+            .map(
+                field ->
+                    "Files may have field '%s' as fieldId=%d with type=%s, from schema changes that were replaced; write the rows in a new transaction"
+                        .formatted(field.name(), field.id(), field.type()));
+  }
+
+  /**
+   * Rejects a definition that has widened one of the float fields {@code fieldIds} of {@code read}.
+   */
+  static DefinitionCheck rejectWidenedFloats(Schema read, Set<Integer> fieldIds) {
+    List<Field> floatFields =
+        read.getFieldsById().values().stream()
+            .filter(field -> field.type() == PrimitiveType.FLOAT && fieldIds.contains(field.id()))
+            .toList();
+    // A predicate has its literals rounded to the type of their field.
+    return floatFields.isEmpty()
+        ? DefinitionCheck.NONE
+        : current ->
+            floatFields.stream()
+                .filter(field -> !hasType(current.getSchema(), field))
+                .findFirst()
+                .map(
+                    field ->
+                        "The transaction filtered on field '%s' as a float"
+                            .formatted(field.name()));
+  }
+
+  private static boolean keepsChange(Field field, Schema base, Schema written, Schema current) {
+    if (base.findField(field.id()).isPresent()) {
+      return hasType(base, field) || hasType(current, field);
+    }
+    return hasType(current, field)
+        && current.getField(field.id()).name().equals(field.name())
+        && current.getParentId(field.id()) == written.getParentId(field.id());
+  }
+
+  /** Compares only the kind of a nested type, whose children are fields of their own. */
+  private static boolean hasType(Schema schema, Field field) {
+    return schema
+        .findField(field.id())
+        .filter(
+            same ->
+                field.type() instanceof PrimitiveType
+                    ? same.type() == field.type()
+                    : same.type().getClass() == field.type().getClass())
+        .isPresent();
   }
 }

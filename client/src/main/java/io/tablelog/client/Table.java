@@ -212,8 +212,8 @@ public final class Table {
   }
 
   /**
-   * Returns the ids with {@code prefix} that have committed a batch, in descending order. A server
-   * of an earlier release reports none.
+   * Returns the ids with {@code prefix} that have committed a batch, in descending order, without
+   * generated ones. A server of an earlier release reports none.
    */
   public List<String> listWriterIds(String prefix) {
     return Blocking.awaitResult(table.listWriterIds(prefix));

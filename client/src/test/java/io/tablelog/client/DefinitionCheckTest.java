@@ -7,14 +7,19 @@ import static io.tablelog.client.TestFiles.appendFiles;
 import static io.tablelog.client.TestFiles.hasTag;
 import static io.tablelog.client.TestFiles.listFiles;
 import static io.tablelog.core.schema.PrimitiveType.BIGINT;
+import static io.tablelog.core.schema.PrimitiveType.DOUBLE;
+import static io.tablelog.core.schema.PrimitiveType.FLOAT;
+import static io.tablelog.core.schema.PrimitiveType.INT;
 import static io.tablelog.core.schema.SchemaChange.addColumn;
 import static io.tablelog.core.schema.SchemaChange.dropColumn;
 import static io.tablelog.core.schema.SchemaChange.renameColumn;
 import static io.tablelog.core.schema.SchemaChange.setProperty;
+import static io.tablelog.core.schema.SchemaChange.widenColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.message.CommitRequest;
@@ -22,6 +27,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.KnownBugs;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -323,6 +329,67 @@ class DefinitionCheckTest extends InterceptedFixture {
     try (Append append = handle.beginAppend().join()) {
       addFiles(append, "a", 1);
       assertThatThrownBy(append::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesFilesWhoseNewFieldIdAnotherAlterHasTaken(boolean repeatsChanges) {
+    try (Transaction write = table.beginTransaction()) {
+      write.setSchemaChanges(addColumn("x", BIGINT));
+      addFiles(write, "a", 1);
+      other.alterTable(addColumn("y", BIGINT));
+      write.advanceReadVersion();
+      write.setSchemaChanges(repeatsChanges ? addColumn("x", BIGINT) : setProperty("a", "b"));
+
+      assertThatThrownBy(write::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("'x'");
+    }
+    assertThat(listFiles(table)).isEmpty();
+  }
+
+  @Test
+  void refusesFilesWhoseWideningWasWithdrawn() {
+    table.alterTable(addColumn("x", INT));
+    try (Transaction write = table.beginTransaction()) {
+      write.setSchemaChanges(widenColumn("x", BIGINT));
+      addFiles(write, "a", 1);
+      write.setSchemaChanges();
+
+      assertThatThrownBy(write::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+    }
+  }
+
+  @Test
+  void commitsFilesWhoseNewFieldKeepsItsId() {
+    try (Transaction write = table.beginTransaction()) {
+      write.setSchemaChanges(addColumn("unused", BIGINT));
+      write.setSchemaChanges(addColumn("x", BIGINT));
+      addFiles(write, "a", 1);
+      other.alterTable(setProperty("a", "b"));
+      write.advanceReadVersion();
+      write.setSchemaChanges(addColumn("x", BIGINT), addColumn("y", BIGINT));
+      write.commitWithoutBatchId();
+    }
+    assertThat(listFiles(table)).hasSize(1);
+  }
+
+  @Test
+  void refusesAReadOfAFloatColumnThatWasWidenedUntilItAdvances() {
+    table.alterTable(addColumn("x", FLOAT));
+    try (Transaction write = table.beginTransaction();
+        Transaction unrelated = table.beginTransaction()) {
+      write.recordRead(Predicates.equal("x", new BigDecimal("0.1")));
+      unrelated.recordRead(hasTag("b"));
+      other.alterTable(widenColumn("x", DOUBLE));
+
+      assertThatThrownBy(write::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("'x'");
+      assertThat(write.advanceReadVersion()).hasSize(1);
+      assertThat(write.commitWithoutBatchId().version()).isEqualTo(4);
+      assertThat(unrelated.commitWithoutBatchId().version()).isEqualTo(5);
     }
   }
 }

@@ -127,4 +127,15 @@ class RetryTest extends DirectModeFixture {
     }
     assertThat(table.findUndoingRestore(version)).hasValue(undo);
   }
+
+  @Test
+  void listsWriterIdsBesideGeneratedOnesAndUpToTheLengthLimit() {
+    String longId = "w".repeat(256);
+    appendBatch(table, BatchId.of(longId, 1));
+    TestFiles.appendFiles(table, "a", 1);
+
+    assertThat(table.listWriterIds("")).containsExactly(longId);
+    assertThat(table.listWriterIds("t")).isEmpty();
+    assertThat(table.listWriterIds(longId)).containsExactly(longId);
+  }
 }
