@@ -290,11 +290,12 @@ public final class AsyncTable {
 
   public CompletableFuture<Committed> importFiles(
       String location, Collection<DataFile> files, BatchId batch, DefinitionCheck check) {
+    String normalized = ExternalStores.normalizeLocation(location);
     DataChange.Builder change =
-        DataChange.newBuilder().setKind(DataChange.Kind.IMPORT).setImportLocation(location);
-    FileList list = FileList.of(PendingCommit.describeAsNew(files));
+        DataChange.newBuilder().setKind(DataChange.Kind.IMPORT).setImportLocation(normalized);
+    FileList list = FileList.of(PendingCommit.describeAsNew(ExternalStores.normalizePaths(files)));
     return catalog
-        .checkOutsideTables(location, list)
+        .checkOutsideTables(normalized, list)
         .thenCompose(unused -> commitExistingFiles(change, list, batch, "import", check));
   }
 

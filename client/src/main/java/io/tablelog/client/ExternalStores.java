@@ -2,10 +2,15 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -28,6 +33,19 @@ public final class ExternalStores implements AutoCloseable {
     return ABSOLUTE_PATH.matcher(path).matches();
   }
 
+  /**
+   * Respells an {@code s3a://} or {@code file:} URI as the location that {@link #getStore} opens.
+   */
+  static String normalizeLocation(String location) {
+    return location.startsWith("file:")
+        ? Path.of(URI.create(location)).toString()
+        : location.replaceFirst("^s3a://", "s3://");
+  }
+
+  static List<DataFile> normalizePaths(Collection<DataFile> files) {
+    return files.stream().map(ExternalStores::normalizePath).toList();
+  }
+
   /** Returns the key of {@code location} in its {@linkplain #getStore store}. */
   public static String getKey(String location) {
     return parseLocation(location).group(2);
@@ -45,6 +63,12 @@ public final class ExternalStores implements AutoCloseable {
   @Override
   public void close() {
     storesByRoot.values().forEach(ObjectStore::close);
+  }
+
+  private static DataFile normalizePath(DataFile file) {
+    String path = file.getPhysicalPath();
+    String normalized = normalizeLocation(path);
+    return normalized.equals(path) ? file : file.toBuilder().setPath(normalized).build();
   }
 
   private static Matcher parseLocation(String location) {

@@ -11,6 +11,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -60,10 +61,12 @@ public final class TableCreation implements TableWrite {
    * files of one {@code location}, or written files.
    */
   public void importFiles(String location, Collection<DataFile> files) {
-    Blocking.awaitResult(catalog.checkOutsideTables(location, FileList.of(files)));
+    String normalized = ExternalStores.normalizeLocation(location);
+    List<DataFile> imported = ExternalStores.normalizePaths(files);
+    Blocking.awaitResult(catalog.checkOutsideTables(normalized, FileList.of(imported)));
     synchronized (commit) {
-      commit.addFiles(files);
-      getChange().setKind(DataChange.Kind.IMPORT).setImportLocation(location);
+      commit.addFiles(imported);
+      getChange().setKind(DataChange.Kind.IMPORT).setImportLocation(normalized);
     }
   }
 

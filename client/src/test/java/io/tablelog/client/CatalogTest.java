@@ -112,6 +112,28 @@ class CatalogTest extends DirectModeFixture {
     }
   }
 
+  @Test
+  void importsALocationUnderTheSpellingThatReadersOpen() {
+    importDirectory(table, "s3a://bucket/lake");
+    importDirectory(table, "file:///data%20lake");
+
+    assertThat(listFiles(table))
+        .extracting(table::getLocation)
+        .containsExactlyInAnyOrder("s3://bucket/lake/a.parquet", "/data lake/a.parquet");
+    for (String location : List.of("s3://bucket/lake", "s3a://bucket/lake", "/data lake")) {
+      assertThatThrownBy(() -> importDirectory(table, location))
+          .isInstanceOf(FilesAlreadyAddedException.class);
+    }
+    try (TableCreation creation = catalog.beginCreate("copy", DEFINITION)) {
+      creation.importFiles(
+          "s3a://bucket/lake", List.of(createFile("s3a://bucket/lake/a.parquet", "a")));
+      creation.commitWithoutBatchId();
+    }
+    assertThat(listFiles(catalog.loadTable("copy")))
+        .extracting(DataFile::getPath)
+        .containsExactly("s3://bucket/lake/a.parquet");
+  }
+
   private static void importDirectory(Table target, String location) {
     target.importFiles(location, List.of(createFile(location + "/a.parquet", "a")));
   }

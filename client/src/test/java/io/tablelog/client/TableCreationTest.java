@@ -18,6 +18,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -306,5 +307,15 @@ class TableCreationTest extends DirectModeFixture {
       assertThatThrownBy(() -> other.createTable("slow", TestFiles.DEFINITION))
           .isInstanceOf(TableUnavailableException.class);
     }
+  }
+
+  @Test
+  void namesAReadableVersionAsTheOldest() throws Exception {
+    long version = replaceTable(BATCH).version();
+    long oldestVersion = catalog.loadTable("tags").getSnapshot().getOldestRetainedVersion();
+
+    KnownBugs.expectFailure(
+        "log-oldest-retained-version-unreadable",
+        () -> assertThat(oldestVersion).isEqualTo(version));
   }
 }
