@@ -175,10 +175,13 @@ final class CheckedTable {
                 checkRefusal(batch, operation, intent, earlier, refusal);
                 loop.checkInvariant(
                     !isBlind
-                        || !(refusal instanceof CommitConflictException)
+                        || !(refusal instanceof CommitConflictException conflict)
                         || (intent != null
                             && intent.amountFieldId != 0
-                            && intent.amountFieldId != model.getAmountFieldId()),
+                            && model.getVersion(conflict.getConflictingVersion()).incarnation()
+                                == incarnation
+                            && intent.amountFieldId
+                                != model.getAmountFieldId(conflict.getConflictingVersion())),
                     "P4: a blind append was refused for a conflict",
                     batch);
               }

@@ -20,6 +20,7 @@ class ConcurrentCleanupTest extends ScenarioTest {
 
   private final List<DataFile> files = new ArrayList<>();
   private Cluster.Client firstCleaner;
+  private Cluster.Client secondCleaner;
   private CompletableFuture<CleanupResult> firstPass;
   private CompletableFuture<CleanupResult> secondPass;
 
@@ -33,7 +34,8 @@ class ConcurrentCleanupTest extends ScenarioTest {
     firstCleaner = startClient();
     firstPass = firstCleaner.runCleanup(NO_RETENTION, LIMITS);
     loop.runUntil(() -> !hasObject(files.get(2)), Duration.ofMinutes(1));
-    secondPass = startClient().runCleanup(NO_RETENTION, LIMITS);
+    secondCleaner = startClient();
+    secondPass = secondCleaner.runCleanup(NO_RETENTION, LIMITS);
   }
 
   @Test
@@ -52,6 +54,27 @@ class ConcurrentCleanupTest extends ScenarioTest {
 
     loop.awaitResult(secondPass);
 
+    assertThat(files).noneMatch(this::hasObject);
+  }
+
+  @Test
+  void resumesWithinMinutesAfterItsOwnLongPause() {
+    storage.extraLatency =
+        request -> {
+          boolean deletes = request.method() == Method.DELETE;
+          if (deletes
+              && request.node() == secondCleaner.node()
+              && !firstCleaner.node().isCrashed()) {
+            secondCleaner.node().pauseNode();
+          }
+          return Duration.ofSeconds(deletes ? 2 : 0);
+        };
+    loop.runUntil(() -> !hasObject(files.get(FILE_COUNT / 2)), Duration.ofMinutes(5));
+    firstCleaner.node().crashNode();
+    loop.advanceTime(Duration.ofHours(1));
+    secondCleaner.node().resumeNode();
+
+    loop.runUntil(secondPass::isDone, Duration.ofMinutes(10));
     assertThat(files).noneMatch(this::hasObject);
   }
 }

@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -103,7 +105,7 @@ final class ReferenceModel {
   private final List<Stamp> stamps = new ArrayList<>();
   private final Set<Long> receiptIds = new HashSet<>();
   private long sequence;
-  private int amountFieldId;
+  private final NavigableMap<Long, Integer> amountFieldIdsByVersion = new TreeMap<>();
 
   ReferenceModel(EventLoop loop, SimulatedStorage storage) {
     this.loop = loop;
@@ -128,9 +130,9 @@ final class ReferenceModel {
     return sequence;
   }
 
-  /** Returns the id of the field that has the name "amount" at the head. */
-  int getAmountFieldId() {
-    return amountFieldId;
+  /** Returns the id of the field that has the name "amount" in version {@code number}. */
+  int getAmountFieldId(long number) {
+    return amountFieldIdsByVersion.floorEntry(number).getValue();
   }
 
   /** Returns whether version {@code number} is the create entry of a creation with files. */
@@ -255,15 +257,16 @@ final class ReferenceModel {
       loop.checkInvariant(!intent.refused, "a refused request was committed", intent.label);
       intent.committed = true;
       loop.checkInvariant(
-          intent.amountFieldId == 0 || intent.amountFieldId == amountFieldId,
+          intent.amountFieldId == 0 || intent.amountFieldId == getAmountFieldId(before.number()),
           "P1: an append wrote a column that has been replaced",
           intent.label);
     }
     if (entry.hasCreate() || entry.hasAlter()) {
-      amountFieldId =
+      amountFieldIdsByVersion.put(
+          number,
           Row.getAmountFieldId(
               TableDefinition.fromProto(
-                  entry.hasCreate() ? entry.getCreate() : entry.getAlter().getDefinition()));
+                  entry.hasCreate() ? entry.getCreate() : entry.getAlter().getDefinition())));
     }
     loop.checkInvariant(
         entry.hasCreate()

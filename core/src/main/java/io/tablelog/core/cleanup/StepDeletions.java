@@ -21,6 +21,9 @@ final class StepDeletions {
   /** The timeout for each step of another pass, as a multiple of this pass's last step. */
   private static final int FOLLOW_TIMEOUT_FACTOR = 3;
 
+  /** The duration of the last step also includes any pause of this process. */
+  private static final Duration MAX_FOLLOW_TIMEOUT = Duration.ofMinutes(5);
+
   private final CleanupContext context;
   private final Retention end;
   private CompletableFuture<Void> lastStep = completedFuture(null);
@@ -60,7 +63,11 @@ final class StepDeletions {
         .thenAccept(
             isOvertaken ->
                 followTimeoutNanos =
-                    isOvertaken ? FOLLOW_TIMEOUT_FACTOR * (getNanoTime() - startNanos) : 0);
+                    isOvertaken
+                        ? Math.min(
+                            FOLLOW_TIMEOUT_FACTOR * (getNanoTime() - startNanos),
+                            MAX_FOLLOW_TIMEOUT.toNanos())
+                        : 0);
   }
 
   /** Yields false if the log has not recorded the step by {@code deadlineNanos}. */
