@@ -29,6 +29,7 @@ import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
 import org.apache.spark.sql.connector.catalog.ProcedureCatalog;
@@ -91,10 +92,13 @@ public final class TablelogCatalog
     if (WriterApi.WRITE.isCaller("saveCommand"::equals)) {
       return new TablelogTable(qualifyName(identifier), loadHead(identifier));
     }
-    return new TablelogTable(
-        qualifyName(identifier),
+    long refreshCount = CachedTables.getRefreshCount();
+    TableVersion version =
         findVersion(identifier, getWarehouse()::loadRecentHead)
-            .orElseThrow(() -> new NoSuchTableException(identifier)));
+            .orElseThrow(() -> new NoSuchTableException(identifier));
+    // The analyzer replaces the result with the cached version, if there is one.
+    CachedTables.repeatMissedRefresh(SparkSession.active(), name, identifier);
+    return new TablelogTable(qualifyName(identifier), version, refreshCount);
   }
 
   /** Loads the target of a write, which ignores {@code max-staleness}. */

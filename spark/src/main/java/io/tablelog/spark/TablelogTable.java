@@ -4,6 +4,7 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.read.QueryScanBuilder;
+import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
@@ -53,6 +54,7 @@ class TablelogTable
         VersionedTable {
   private final String name;
   private final TableVersion version;
+  private final long refreshCountAtLoad;
   private final boolean pinned;
   private final SinkRun sinkRun = new SinkRun();
 
@@ -60,10 +62,16 @@ class TablelogTable
   private @Nullable SparkSession resolvingSession;
 
   TablelogTable(String name, TableVersion version) {
-    this(name, version, false);
+    this(name, version, CachedTables.getRefreshCount());
   }
 
-  private TablelogTable(String name, TableVersion version, boolean pinned) {
+  TablelogTable(String name, TableVersion version, long refreshCountAtLoad) {
+    this(name, version, refreshCountAtLoad, false);
+  }
+
+  private TablelogTable(
+      String name, TableVersion version, long refreshCountAtLoad, boolean pinned) {
+    this.refreshCountAtLoad = refreshCountAtLoad;
     this.name = name;
     this.version = version;
     this.pinned = pinned;
@@ -76,6 +84,11 @@ class TablelogTable
   @Override
   public TableVersion getTableVersion() {
     return version;
+  }
+
+  @Override
+  public long getRefreshCountAtLoad() {
+    return refreshCountAtLoad;
   }
 
   @Override
@@ -112,12 +125,12 @@ class TablelogTable
 
   @Override
   public TablelogTable withVersion(TableVersion otherVersion) {
-    return new TablelogTable(name, otherVersion, pinned);
+    return new TablelogTable(name, otherVersion, refreshCountAtLoad, pinned);
   }
 
   @Override
   public TablelogTable pinVersion(TableVersion pinnedVersion) {
-    return new TablelogTable(name, pinnedVersion, true);
+    return new TablelogTable(name, pinnedVersion, refreshCountAtLoad, true);
   }
 
   /** Spark does not move a table that reports no version. */

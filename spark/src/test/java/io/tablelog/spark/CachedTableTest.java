@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.CachedTables;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -131,9 +131,38 @@ class CachedTableTest extends SparkFixture {
   void showsInsertThatCommitsDuringCacheTableCall() throws Exception {
     runSql("CREATE TABLE t AS SELECT 1 AS id");
     SparkSession session = insertDuringCaching(other -> other.catalog().cacheTable("t"));
-    KnownBugs.expectFailure(
-        "spark-cache-table-misses-concurrent-write",
-        () -> assertThat(formatRows(session.table("t"))).contains("9"));
+    assertThat(formatRows(session.table("t"))).contains("9");
+    assertThat(session.catalog().isCached("t")).isTrue();
+  }
+
+  @Test
+  void showsInsertThatCommitsDuringCacheCallInTheCachedDataFrame() throws Exception {
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    AtomicReference<Dataset<Row>> rows = new AtomicReference<>();
+    insertDuringCaching(other -> rows.set(other.table("t").cache()));
+    assertThat(rows.get().count()).isEqualTo(2);
+  }
+
+  @Test
+  void showsColumnThatWasAddedBeforeAnEvaluatedDataFrameWasCached() {
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    Dataset<Row> rows = spark.table("t");
+    assertThat(formatRows(rows)).containsExactly("1");
+    runSql("ALTER TABLE t ADD COLUMN tag STRING", "INSERT INTO t VALUES (2, 'new')");
+    rows.cache();
+    assertThat(queryRows("SELECT id, tag FROM t")).containsExactlyInAnyOrder("1,null", "2,new");
+  }
+
+  @Test
+  void keepsTheCachedVersionBesideCommitsOfOtherProcesses() {
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    Dataset<Row> rows = spark.table("t");
+    runSql("INSERT INTO t VALUES (2)");
+    rows.cache();
+    addCatalog("other", directory.resolve("warehouse"));
+    runSql("INSERT INTO other.default.t VALUES (3)");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1", "2");
+    assertThat(rows.count()).isEqualTo(2);
   }
 
   private SparkSession insertDuringCaching(Consumer<SparkSession> cacheTable) throws Exception {

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
-import io.tablelog.testing.KnownBugs;
-import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,15 +35,108 @@ class MultiInsertTest extends SparkFixture {
     assertIds("0", "1", "2", "11", "12");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true | FROM t | SELECT id WHERE id < 2
+          false | FROM t | SELECT id WHERE id < 2
+          true | WITH source AS (TABLE t) FROM source | SELECT id WHERE id < 2
+          true | FROM (SELECT DISTINCT * FROM t) | SELECT id WHERE id < 2
+          true | FROM range(2, 4) JOIN (SELECT 2 AS p) ON id = p | SELECT explode((SELECT collect_list(id) FROM t WHERE id < 2))
+          """)
+  void readsTheSameVersionInADirectoryBranch(boolean hasExtension, String source, String query) {
+    selectSession(hasExtension);
+    runSql(source + " INSERT OVERWRITE t SELECT * WHERE id >= 2 " + overwriteDirectory(query));
+    assertThat(readDirectory()).containsExactlyInAnyOrder("0", "1");
+    assertIds("2");
+  }
+
   @Test
-  void readsTheSameVersionInADirectoryBranch(@TempDir Path archive) throws Exception {
+  void readsTheSameVersionOfACachedTableInADirectoryBranch() {
     runSql(
-        "FROM t INSERT OVERWRITE t SELECT * WHERE id >= 2 INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT id WHERE id < 2"
+        "CACHE TABLE t",
+        "FROM t INSERT OVERWRITE t SELECT * WHERE id >= 2 "
+            + overwriteDirectory("SELECT id WHERE id < 2"));
+    assertThat(readDirectory()).containsExactlyInAnyOrder("0", "1");
+    assertIds("2");
+  }
+
+  @Test
+  void readsTheHeadInDirectoryBranchesOfAnOlderView() {
+    spark
+        .sql("SELECT explode((SELECT collect_list(id) FROM t)) AS id")
+        .createOrReplaceTempView("ids");
+    runSql(
+        "INSERT INTO t VALUES (3, 3)",
+        "FROM ids %s %s"
+            .formatted(overwriteDirectory("SELECT 0"), overwriteDirectory("SELECT id")));
+    assertThat(readDirectory()).containsExactlyInAnyOrder("0", "1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {V1Tables.class, V1Tables.FallbackCatalog.class})
+  void readsTheSameVersionInABranchWithAV1Write(Class<?> provider) {
+    V1Tables.INSERTED_IDS.clear();
+    String archive = "archive";
+    if (provider == V1Tables.class) {
+      runSql("CREATE TEMPORARY VIEW archive USING `%s`".formatted(provider.getName()));
+    } else {
+      spark.conf().set("spark.sql.catalog.fallback", provider.getName());
+      archive = "fallback.archive";
+    }
+    runSql(
+        "FROM t INSERT OVERWRITE t SELECT * WHERE id >= 2 INSERT INTO %s SELECT id WHERE id < 2"
             .formatted(archive));
-    long archivedRowCount = spark.read().parquet(archive.toString()).count();
-    KnownBugs.expectFailure(
-        "spark-multi-insert-directory-reads-own-commit",
-        () -> assertThat(archivedRowCount).isEqualTo(2));
+    assertThat(V1Tables.INSERTED_IDS).containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @Test
+  void refusesOverwriteOfRowsThatADirectoryBranchMissed() {
+    registerHook(runConcurrently("INSERT INTO t VALUES (5, 1)"));
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "FROM t %s INSERT OVERWRITE t PARTITION (p = 1) SELECT id WHERE p = 2"
+                        .formatted(overwriteDirectory("SELECT run_hook(id) WHERE p = 1"))))
+        .isInstanceOf(CommitConflictException.class);
+    assertIds("0", "1", "2", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void refusesARerunBeforeItOverwritesADirectory(boolean hasExtension, boolean directoryIsFirst) {
+    selectSession(hasExtension);
+    String pattern = directoryIsFirst ? "FROM t %2$s %1$s" : "FROM t %s %s";
+    String branch = "INSERT OVERWRITE t PARTITION (p = 2) SELECT 12 WHERE p = 0";
+    String statement = pattern.formatted(branch, overwriteDirectory("SELECT id WHERE p = 2"));
+    runSql(
+        "SET spark.databricks.delta.write.txnAppId=job",
+        "SET spark.databricks.delta.write.txnVersion=1",
+        statement);
+    assertThatThrownBy(() -> runSql(statement)).hasMessageContaining("VERSION AS OF 2");
+    assertThat(readDirectory()).containsExactly("2");
+
+    runSql(pattern.formatted(branch, overwriteDirectory("SELECT id WHERE p = 1")));
+    assertThat(readDirectory()).containsExactly("1");
+    assertIds("0", "1", "12");
+  }
+
+  private void selectSession(boolean hasExtension) {
+    if (!hasExtension) {
+      spark = createSessionWithoutExtension();
+      SparkSession.setActiveSession(spark);
+    }
+  }
+
+  private String overwriteDirectory(String query) {
+    return "INSERT OVERWRITE DIRECTORY '%s' USING json %s"
+        .formatted(directory.resolve("archive"), query);
+  }
+
+  private List<String> readDirectory() {
+    return formatRows(spark.read().json(directory.resolve("archive").toString()));
   }
 
   @Test

@@ -36,7 +36,10 @@ public final class PlanRowChanges extends SparkStrategy {
     }
   }
 
-  /** Adds this strategy to an active session that lacks the connector's rules, as after ADD JAR. */
+  /**
+   * Adds this strategy and {@link PlanMultiInserts} to an active session that lacks the connector's
+   * rules, as after ADD JAR.
+   */
   public static synchronized void ensureRegistered() {
     var methods = SparkSession.active().experimental();
     if (!SchemaEvolution.hasAnalyzerRule()
@@ -44,7 +47,8 @@ public final class PlanRowChanges extends SparkStrategy {
       methods.extraStrategies_$eq(
           Seqs.collect(
               Stream.concat(
-                  Stream.of(new PlanRowChanges()), Seqs.stream(methods.extraStrategies()))));
+                  Stream.of(new PlanRowChanges(), new PlanMultiInserts()),
+                  Seqs.stream(methods.extraStrategies()))));
     }
   }
 

@@ -16,7 +16,7 @@ import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
 import org.apache.spark.sql.execution.datasources.v2.CacheTableExec;
@@ -28,6 +28,8 @@ import scala.runtime.BoxedUnit;
 
 /** Makes Spark's own commands refresh a cached table under the lock of {@link CachedTables}. */
 final class SerializeCacheRefreshes extends SparkStrategy {
+  private record TableName(String catalogName, Identifier identifier) {}
+
   @Override
   public Seq<SparkPlan> apply(LogicalPlan plan) {
     if (plan instanceof CacheTable cache
@@ -39,10 +41,10 @@ final class SerializeCacheRefreshes extends SparkStrategy {
                   cache.nodeName(),
                   () -> cacheTable(cache, table.getTableVersion().table().getName()))));
     }
-    if (!(findRefreshedTable(plan).orElse(null) instanceof VersionedTable table)) {
+    TableName tableName = findRefreshedTable(plan).orElse(null);
+    if (tableName == null) {
       return Seqs.of();
     }
-    String tableName = table.getTableVersion().table().getName();
     return Seqs.collect(
         Seqs.stream(new DataSourceV2Strategy(SparkSession.active()).apply(plan))
             .map(command -> wrapRefresh(command, tableName)));
@@ -53,7 +55,7 @@ final class SerializeCacheRefreshes extends SparkStrategy {
     var addEntry =
         new CacheTableExec(
             command.table(), command.multipartIdentifier(), /* isLazy= */ true, command.options());
-    CachedTables.runRefresh(tableName, addEntry::run);
+    CachedTables.runLocked(tableName, addEntry::run);
     if (!command.isLazy()) {
       Dataset<Row> rows = Dataset.ofRows(addEntry.session(), command.table());
       try {
@@ -65,19 +67,22 @@ final class SerializeCacheRefreshes extends SparkStrategy {
     }
   }
 
-  private static Optional<Table> findRefreshedTable(LogicalPlan plan) {
+  private static Optional<TableName> findRefreshedTable(LogicalPlan plan) {
     if (plan instanceof V2WriteCommand write
-        && write.table() instanceof DataSourceV2Relation target) {
-      return Optional.of(target.table());
+        && write.table() instanceof DataSourceV2Relation target
+        && target.table() instanceof VersionedTable
+        && target.catalog().isDefined()) {
+      return Optional.of(new TableName(target.catalog().get().name(), target.identifier().get()));
     }
     return (plan instanceof TruncateTable || plan instanceof RefreshTable)
             && plan.children().head() instanceof ResolvedTable target
-        ? Optional.of(target.table())
+            && target.table() instanceof VersionedTable
+        ? Optional.of(new TableName(target.catalog().name(), target.identifier()))
         : Optional.empty();
   }
 
   /** The commands share no accessor for their refresh, which is their only function argument. */
-  private static SparkPlan wrapRefresh(SparkPlan command, String tableName) {
+  private static SparkPlan wrapRefresh(SparkPlan command, TableName tableName) {
     return command.makeCopy(
         IntStream.range(0, command.productArity())
             .mapToObj(command::productElement)
@@ -89,9 +94,9 @@ final class SerializeCacheRefreshes extends SparkStrategy {
             .toArray());
   }
 
-  private static Function0<BoxedUnit> addLock(Function0<?> refresh, String tableName) {
+  private static Function0<BoxedUnit> addLock(Function0<?> refresh, TableName tableName) {
     return () -> {
-      CachedTables.runRefresh(tableName, refresh::apply);
+      CachedTables.runRefresh(tableName.catalogName(), tableName.identifier(), refresh::apply);
       return BoxedUnit.UNIT;
     };
   }

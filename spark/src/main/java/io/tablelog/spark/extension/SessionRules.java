@@ -27,9 +27,11 @@ final class SessionRules {
     extensions.injectHintResolutionRule(session -> new SkipCommittedStatements());
     extensions.injectHintResolutionRule(session -> new EvolveSchemas());
     extensions.injectResolutionRule(session -> new AlignAssignments());
+    extensions.injectPlanNormalizationRule(RefreshStaleCaches::new);
     extensions.injectPlanNormalizationRule(session -> new UnifyTableVersions());
     extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());
     extensions.injectPlannerStrategy(session -> new PlanRowChanges());
+    extensions.injectPlannerStrategy(session -> new PlanMultiInserts());
     extensions.injectPlannerStrategy(session -> new SerializeCacheRefreshes());
     extensions.injectPlannerStrategy(session -> new KeepCachedNaNs());
     extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());

@@ -45,11 +45,8 @@ final class UnifyTableVersions extends Rule<LogicalPlan> {
                         : node));
   }
 
-  /** A pinned table reports no version. */
   private static boolean readsHead(DataSourceV2Relation relation) {
-    return relation.table() instanceof VersionedTable table
-        && !table.getTableVersion().timeTravel()
-        && relation.table().version() != null;
+    return VersionedTable.findHeadVersion(relation).isPresent();
   }
 
   private static TableVersion getVersion(DataSourceV2Relation relation) {

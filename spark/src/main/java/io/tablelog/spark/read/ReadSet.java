@@ -60,12 +60,18 @@ public final class ReadSet {
 
   /** Returns the reads of the SQL execution that runs on this thread. */
   public static ReadSet findReads(TableVersion target) {
-    LogicalPlan plan =
-        SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId())
-            .optimizedPlan();
+    QueryExecution statement =
+        SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId());
     ReadSet reads = findMicroBatchReads(target);
-    reads.addPlan(plan);
+    reads.addPlan(statement.optimizedPlan());
+    DeferredQueries.listAllBranches(statement.optimizedPlan())
+        .forEach(branch -> reads.addDeferredQueries(statement, branch));
     return reads;
+  }
+
+  /** Adds the reads of a branch of a multi-insert that its optimized plan does not show. */
+  public void addDeferredQueries(QueryExecution statement, LogicalPlan branch) {
+    DeferredQueries.listPinnedQueries(statement, branch).forEach(this::planQuery);
   }
 
   /** Returns the reads behind the rows of foreachBatch, or none on any other thread. */

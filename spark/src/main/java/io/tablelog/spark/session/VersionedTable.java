@@ -1,5 +1,6 @@
 package io.tablelog.spark.session;
 
+import java.util.Optional;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias$;
 import org.apache.spark.sql.connector.catalog.Table;
@@ -9,6 +10,20 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 /** A Spark table that stands for one version of a Tablelog table. */
 public interface VersionedTable {
   TableVersion getTableVersion();
+
+  /** Returns the value of {@link CachedTables#getRefreshCount} before the version was loaded. */
+  long getRefreshCountAtLoad();
+
+  /** Returns the version of {@code node}, if that is a relation which Spark moves to the head. */
+  static Optional<TableVersion> findHeadVersion(LogicalPlan node) {
+    // A pinned table reports no version.
+    return node instanceof DataSourceV2Relation relation
+            && relation.table() instanceof VersionedTable table
+            && !table.getTableVersion().timeTravel()
+            && relation.table().version() != null
+        ? Optional.of(table.getTableVersion())
+        : Optional.empty();
+  }
 
   /** Returns the target of a write that commits {@code changes} together with its rows. */
   Table withChanges(TableChange... changes);

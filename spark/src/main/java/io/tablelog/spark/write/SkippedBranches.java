@@ -10,6 +10,7 @@ import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.execution.QueryExecution;
 
 /** Checks the rerun of a multi-insert, of which only some branches have committed. */
 final class SkippedBranches {
@@ -21,8 +22,11 @@ final class SkippedBranches {
    */
   static void checkRemainingBranches(TableVersion target, Committed duplicate) {
     ReadSet reads = ReadSet.createEmpty(target);
-    DriverResources.getCurrent().findExecution().stream()
-        .flatMap(statement -> StreamingQueries.listNodes(statement.optimizedPlan()))
+    QueryExecution statement = DriverResources.getCurrent().findExecution().orElse(null);
+    if (statement == null) {
+      return;
+    }
+    StreamingQueries.listNodes(statement.optimizedPlan())
         .filter(Union.class::isInstance)
         .flatMap(union -> Seqs.stream(union.children()))
         .filter(branch -> branch.exists(Command.class::isInstance))
@@ -32,7 +36,11 @@ final class SkippedBranches {
                     node ->
                         WriteStatements.findWrite(node).orElse(null) instanceof RetryableWrite write
                             && write.planRerun().isPresent()))
-        .forEach(reads::addPlan);
+        .forEach(
+            branch -> {
+              reads.addPlan(branch);
+              reads.addDeferredQueries(statement, branch);
+            });
     checkState(
         duplicate.undone() || !reads.includesCommit(duplicate.version()),
         "An earlier run committed one INSERT clause as version %s of table %s, and so changed rows that an uncommitted clause reads. Run the uncommitted clauses as a statement of their own, which reads that table with VERSION AS OF %s",
