@@ -179,6 +179,10 @@ public final class AsyncTable {
     return Failures.callTranslated(() -> new BatchHistory(session).findLastBatch(writerId));
   }
 
+  public CompletableFuture<Instant> readCommitTime(CommittedBatch commit) {
+    return Failures.callTranslated(() -> new BatchHistory(session).readCommitTime(commit));
+  }
+
   public CompletableFuture<List<String>> listWriterIds(String prefix) {
     return Failures.callTranslated(() -> new BatchHistory(session).listWriterIds(prefix));
   }

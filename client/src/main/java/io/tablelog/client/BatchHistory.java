@@ -12,7 +12,9 @@ import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.service.TableService;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +63,24 @@ final class BatchHistory {
                   ? completedFuture(Optional.empty())
                   : findBatch(BatchId.of(writerId, response.getMaximumBatchNumber()));
             });
+  }
+
+  CompletableFuture<Instant> readCommitTime(CommittedBatch commit) {
+    return readEntry(session.getService(), session.getName(), commit.version())
+        .thenApply(entry -> Instant.ofEpochMilli(entry.getTimestampMs()));
+  }
+
+  private static CompletableFuture<TimestampedEntry> readEntry(
+      TableService service, String table, long version) {
+    return service
+        .readChanges(
+            ChangesRequest.newBuilder()
+                .setTable(table)
+                .setAfterVersion(version - 1)
+                .setThroughVersion(version)
+                .setAcceptsRedacted(true)
+                .build())
+        .thenApply(page -> page.getEntries(0));
   }
 
   CompletableFuture<List<String>> listWriterIds(String prefix) {
@@ -152,17 +172,10 @@ final class BatchHistory {
       Entry key = Entry.newBuilder().setBatch(batch.toKey(TableSession.NO_INCARNATION)).build();
       return completedFuture(new Committed(version, !isOwnEntry.test(key)));
     }
-    return service
-        .readChanges(
-            ChangesRequest.newBuilder()
-                .setTable(table)
-                .setAfterVersion(version - 1)
-                .setThroughVersion(version)
-                .setAcceptsRedacted(true)
-                .build())
+    return readEntry(service, table, version)
         .thenCompose(
-            page -> {
-              Entry entry = page.getEntries(0).getEntry();
+            timestamped -> {
+              Entry entry = timestamped.getEntry();
               // The files of a creation follow its create entry.
               long dataVersion = entry.hasCreate() ? version + 1 : version;
               String original = entry.getOperation();

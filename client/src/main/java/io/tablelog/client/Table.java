@@ -211,6 +211,11 @@ public final class Table {
     return Blocking.awaitResult(table.findLastBatch(writerId));
   }
 
+  /** Returns the timestamp of {@code commit}, even if the table has been replaced since. */
+  public Instant readCommitTime(CommittedBatch commit) {
+    return Blocking.awaitResult(table.readCommitTime(commit));
+  }
+
   /**
    * Returns the ids with {@code prefix} that have committed a batch, in descending order, without
    * generated ones. A server of an earlier release reports none.
