@@ -6,10 +6,10 @@
 
 **Cause.** The fix that gave every query a fingerprint described each RDD by its node name alone.
 
-**Fix.** An RDD that derives only from parallelized collections is described by a hash of its rows, and a JDBC input by its database and its table or query.
-An RDD of Hadoop files is described by its input paths. Two inputs cannot be told apart, and so need a `writer-id`: JDBC URLs that differ only in the host, which may be a
-shard or a failover, and RDDs of a DataFrame, which keep only its current files. Guessing that they differ would let a rerun duplicate rows.
+**Fix.** The refusal is now the rule, and names `writer-id`: [no static input is compared](bug-spark-fingerprint-variants-double-rows.md). No right result can be known without an id. Another
+list, JDBC host or set of files may be the input of a second query, or the same query's input on a later day, and then its rows would double. The first fix described
+lists by their rows, JDBC inputs by their tables and RDDs by their paths. It took a changed list for another query, and is deleted.
 
-**Cost.** The first micro-batch of a new checkpoint evaluates such an RDD two more times.
+**Cost.** The second of two such streams needs a `writer-id`, or a constant column.
 
-**Test.** `StreamWriterIdTest.identifiesParallelizedCollectionByItsRows`, `identifiesRddOfFilesByItsPaths` and `SourceDescriptionsTest`.
+**Test.** `StreamWriterIdTest.requiresWriterIdForAnotherStaticInputOfTheSameSource`.

@@ -8,9 +8,8 @@ replay.
 **Cause.** The query was found only by a thread-local property. Without it the write had no source id, which matches every commit of its batch id.
 
 **Fix.** The query is found by the statement's session, then by its input, and only then by the property. A write with none of these is checked against the
-running micro-batches whose epoch is its batch number: one of them must have been planned before the original commit.
+[running micro-batches](bug-spark-foreachbatch-collected-rows-dropped.md).
 
-**Cost.** That last rule compares the driver's clock with the committer's. It does not cover a write of collected rows, in the outer session, on another thread,
-whose batch number is not the epoch.
+**Cost.** That last rule compares the driver's clock with the committer's.
 
 **Test.** `ForeachBatchTest`.

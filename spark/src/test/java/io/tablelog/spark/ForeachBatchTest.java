@@ -4,20 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
-import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.util.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The batch ids of foreachBatch, on other threads and beside batch jobs with the same ids. */
 class ForeachBatchTest extends StreamFixture {
@@ -51,73 +53,42 @@ class ForeachBatchTest extends StreamFixture {
   }
 
   @Test
-  void identifiesCollectedRowsWhoseBatchNumberIsNotTheEpoch() throws Exception {
+  void tiesCollectedRowsToTheirCheckpointIfTheBatchNumberIsNotTheEpoch() throws Exception {
     VoidFunction2<Dataset<Row>, Long> append =
         (rows, epoch) -> appendOnAnotherThread(RowSource.COLLECTED_ROWS).call(rows, epoch + 100);
     runQuery(readInput(), append);
     deleteFromCheckpoint("commits/0");
     runQuery(readInput().selectExpr("id", "uuid() AS p"), append);
-    deleteCheckpoint();
-    runQuery(readInput(), append);
-    deleteCheckpoint();
-    runSql("INSERT INTO input VALUES (4, 'a')");
-    for (int run = 0; run < 2; run++) {
-      assertThatThrownBy(() -> runQuery(readInput(), append))
-          .hasStackTraceContaining("with other rows");
-    }
+    assertNewCheckpointRefused(append);
     assertOutput("1", "2", "3");
   }
 
+  /** The root of PySpark's {@code parallelize(range(...))} does not have the rows either. */
   @Test
-  void identifiesParallelizedCollectionWithoutEvaluatingIt() throws Exception {
+  void refusesNewCheckpointIfAnRddGeneratesTheRows() throws Exception {
     LongAccumulator callCount = spark.sparkContext().longAccumulator();
     VoidFunction2<Dataset<Row>, Long> append =
         (rows, epoch) -> {
-          var copies =
+          long rowCount = rows.count();
+          var generatedRows =
               JavaSparkContext.fromSparkContext(spark.sparkContext())
-                  .parallelize(rows.sort("id").collectAsList())
+                  .parallelize(List.of(0), 1)
                   .map(
-                      row -> {
+                      unused -> {
                         callCount.add(1);
-                        return row;
+                        return RowFactory.create(rowCount, "a");
                       });
           appendOnAnotherThread(RowSource.MICRO_BATCH)
-              .call(spark.createDataFrame(copies, rows.schema()), epoch + 100);
+              .call(spark.createDataFrame(generatedRows, rows.schema()), epoch + 100);
         };
-    for (int run = 0; run < 2; run++) {
-      runQuery(readInput(), append);
-      deleteCheckpoint();
-    }
-    runSql("INSERT INTO input VALUES (4, 'a')");
-    assertThatThrownBy(() -> runQuery(readInput(), append))
-        .hasStackTraceContaining("with other rows");
-    assertThat(callCount.sum()).isEqualTo(3);
+    runQuery(readInput(), append);
+    assertNewCheckpointRefused(append);
+    assertThat(callCount.sum()).isEqualTo(1);
   }
 
-  @Test
-  void identifiesCollectedRowsInASubquery() throws Exception {
-    VoidFunction2<Dataset<Row>, Long> delete =
-        (rows, epoch) -> {
-          spark.createDataFrame(rows.collectAsList(), rows.schema()).createOrReplaceTempView("ids");
-          runOnAnotherThread(
-              Executors.callable(
-                  () ->
-                      runSql(
-                          "SET spark.tablelog.writerId=erasure",
-                          "SET spark.tablelog.batchNumber=100",
-                          "DELETE FROM output WHERE EXISTS (SELECT 1 FROM ids WHERE ids.id = output.id)")));
-        };
-    for (int run = 0; run < 2; run++) {
-      runQuery(readInput(), delete);
-      deleteCheckpoint();
-    }
-    runSql("RESET spark.tablelog.writerId", "INSERT INTO input VALUES (4, 'a')");
-    assertThatThrownBy(() -> runQuery(readInput(), delete))
-        .hasStackTraceContaining("with other rows");
-  }
-
-  @Test
-  void identifiesCollectedValuesInACondition() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"id = %s", "EXISTS (SELECT 1 FROM VALUES (%s) ids(n) WHERE n = id)"})
+  void refusesNewCheckpointIfCollectedValuesAreInACondition(String condition) throws Exception {
     VoidFunction2<Dataset<Row>, Long> delete =
         (rows, epoch) -> {
           long id = rows.count();
@@ -127,16 +98,68 @@ class ForeachBatchTest extends StreamFixture {
                       runSql(
                           "SET spark.tablelog.writerId=erasure",
                           "SET spark.tablelog.batchNumber=100",
-                          "DELETE FROM output WHERE id = " + id)));
+                          "DELETE FROM output WHERE " + condition.formatted(id))));
         };
     runQuery(readInput(), delete);
+    runSql("RESET spark.tablelog.writerId");
+    assertNewCheckpointRefused(delete);
+  }
+
+  private void assertNewCheckpointRefused(VoidFunction2<Dataset<Row>, Long> function)
+      throws Exception {
     deleteCheckpoint();
-    runSql("RESET spark.tablelog.writerId", "INSERT INTO input VALUES (4, 'a')");
-    KnownBugs.expectFailure(
-        "spark-foreachbatch-collected-rows-dropped",
-        () ->
-            assertThatThrownBy(() -> runQuery(readInput(), delete))
-                .hasStackTraceContaining("with other rows"));
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    assertEveryRunRefused(readInput(), function);
+  }
+
+  @Test
+  void acceptsRerunOfABatchJobOnceTheRunningFunctionHasReturned() throws Exception {
+    Callable<Boolean> job =
+        () -> {
+          appendRows(spark.table("input"), 100);
+          return true;
+        };
+    job.call();
+    var rerun = new FutureTask<>(job);
+    var thread = new Thread(null, rerun, "job", 0, /* inheritInheritableThreadLocals= */ false);
+    runQuery(
+        readInput(),
+        (rows, epoch) -> {
+          thread.start();
+          while (thread.isAlive()
+              && Stream.of(thread.getStackTrace())
+                  .noneMatch(frame -> frame.getMethodName().equals("awaitFunctionReturn"))) {
+            thread.join(10);
+          }
+        });
+    assertThat(rerun.get()).isTrue();
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void acceptsRerunWithASourceIdWhileAFunctionRuns() throws Exception {
+    appendRows(spark.table("input"), 100);
+    runQuery(
+        readInput(),
+        (rows, epoch) ->
+            runOnAnotherThread(
+                Executors.callable(
+                    () ->
+                        runSql(
+                            "INSERT INTO output WITH (writerId 'loader', batchNumber '100', sourceId 'job') TABLE input"))));
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void comparesCheckpointWithACommitThatPrecedesAReplacement() throws Exception {
+    var append = appendOnAnotherThread(RowSource.COLLECTED_ROWS);
+    runQuery(readInput(), append);
+    deleteFromCheckpoint("commits/0");
+    runSql("REPLACE TABLE output AS SELECT id, p, 'a' AS tag FROM output");
+    runQuery(readInput(), append);
+    deleteCheckpoint();
+    assertEveryRunRefused(readInput(), append);
+    assertOutput("1", "2", "3");
   }
 
   @Test
@@ -182,6 +205,7 @@ class ForeachBatchTest extends StreamFixture {
 
   private void assertEveryRunRefused(
       Dataset<Row> input, VoidFunction2<Dataset<Row>, Long> function) {
+    spark.conf().set("spark.tablelog.foreachBatchTimeout", "0s");
     for (int run = 0; run < 2; run++) {
       assertThatThrownBy(() -> runQuery(input, function))
           .hasStackTraceContaining("Cannot write micro-batch 0");

@@ -17,6 +17,7 @@ import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes the streams that {@link CheckpointFixture} ran on the released connectors. */
 class StoredCheckpointTest extends SparkFixture {
@@ -178,12 +179,20 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   @Test
-  void storesFingerprintOfResumedCheckpoint() throws Exception {
-    CheckpointFixture streams = extractFixture();
+  void refusesNewCheckpointOfAnEditedQueryOfTheSecondRelease() throws Exception {
+    var unused = extractFixture(2);
+    assertThatThrownBy(() -> copyInput("default_id", "new", Map.of()))
+        .hasMessageContainingAll("from another checkpoint", "writer-id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void storesFingerprintOfResumedCheckpoint(int formatVersion) throws Exception {
+    CheckpointFixture streams = extractFixture(formatVersion);
     runSql("INSERT INTO input VALUES (4, 'a')");
     streams.runStream("default_id", "default_id");
     assertThatThrownBy(() -> streams.runStream("default_id", "new"))
-        .hasMessageContaining("The same query has written");
+        .hasMessageContaining("A query on the same source has written");
     runStream(readShiftedIds(), "default_id", "shifted", Map.of());
     long version = getVersion("default_id");
     runSql("INSERT INTO input VALUES (5, 'a')");
@@ -210,6 +219,6 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   private Dataset<Row> readShiftedIds() {
-    return spark.readStream().table("input").selectExpr("id + 10 AS id", "p");
+    return spark.readStream().table("input").selectExpr("id + 10 AS id", "'shifted' AS p");
   }
 }

@@ -120,9 +120,9 @@ class StreamRecoveryTest extends StreamFixture {
     assertThatThrownBy(() -> runStream(readInput().where("id = 2"), "output", "second", LOADER))
         .hasMessageContaining(REUSE_ERROR);
     runStream(readInput().where("id = 2"), "output", "second", Map.of());
-    runStream(readInput().where("id = 3"), "output", "third", Map.of());
-    assertThatThrownBy(() -> runStream(readInput().where("id = 3"), "output", "fourth", Map.of()))
+    assertThatThrownBy(() -> runStream(readInput().where("id = 3"), "output", "third", Map.of()))
         .hasMessageContaining("from another checkpoint");
+    runStream(readInput().where("id = 3"), "output", "third", Map.of("writer-id", "third"));
     assertOutput("1", "2", "3");
   }
 

@@ -3,7 +3,6 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,34 +81,47 @@ class StreamWriterIdTest extends StreamFixture {
                 .join(spark.sql("VALUES (1L), (2L), (3L) AS ids(id)"), "id"));
   }
 
+  /** Nothing tells such a query from an edit of the other one, or from a change of its input. */
   @Test
-  void identifiesParallelizedCollectionByItsRows() throws Exception {
-    runStream(joinCollection(4L), "output", "unmatched", Map.of());
-    assertRerunRefused(() -> joinCollection(1L, 2L, 3L));
-    runSql("INSERT INTO input VALUES (4, 'a'), (5, 'a')");
-    runStream(joinCollection(4L), "output", "unmatched", Map.of());
-    runStream(joinCollection(5L), "output", "third", Map.of());
+  void requiresWriterIdForAnotherStaticInputOfTheSameSource() throws Exception {
+    runStream(joinCollection(1L), "output", "first", Map.of());
+    assertThatThrownBy(() -> runStream(joinCollection(2L), "output", "second", Map.of()))
+        .hasMessageContainingAll(RERUN_ERROR, "writer-id");
+    runStream(joinCollection(2L), "output", "second", Map.of("writer-id", "second"));
+    runSql("INSERT INTO input VALUES (1, 'b'), (2, 'a')");
+    runStream(joinCollection(1L), "output", "first", Map.of());
+    runStream(joinCollection(2L), "output", "second", Map.of());
+    assertOutput("1", "1", "2", "2");
+  }
+
+  @Test
+  void comparesEachStreamingSourceSeparately() throws Exception {
+    spark.range(4, 5).selectExpr("id", "'a' AS p").write().parquet(directory + "/files");
+    runSql("CREATE TABLE other AS SELECT 5L AS id, 'a' AS p");
+    Dataset<Row> files =
+        spark.readStream().schema("id BIGINT, p STRING").parquet(directory + "/files");
+    Dataset<Row> other = spark.readStream().table("other");
+    runStream(readInput().union(files), "output", "union", Map.of());
+    int index = 0;
+    for (Dataset<Row> rows : List.of(files, other.union(readInput()))) {
+      String checkpoint = "refused" + index++;
+      assertThatThrownBy(() -> runStream(rows, "output", checkpoint, Map.of()))
+          .hasMessageContaining(RERUN_ERROR);
+    }
+    runStream(other, "output", "other", Map.of());
     assertOutput("1", "2", "3", "4", "5");
+    runSql("TRUNCATE TABLE output");
+    runStream(files.union(other).union(files), "output", "reload", Map.of());
+    assertOutput("4", "4", "5");
   }
 
   @Test
-  void identifiesRddOfFilesByItsPaths() throws Exception {
-    Path first = Files.writeString(directory.resolve("first.txt"), "1");
-    Path second = Files.writeString(directory.resolve("second.txt"), "2");
-    runStream(joinTextFile(first), "output", "first", Map.of());
-    runStream(joinTextFile(second), "output", "second", Map.of());
-    Files.writeString(first, "1\n3");
-    assertThatThrownBy(() -> runStream(joinTextFile(first), "output", "third", Map.of()))
+  void refusesNewCheckpointWithAnotherStartOrOtherOperators() throws Exception {
+    copyInput("first");
+    Dataset<Row> rows =
+        spark.readStream().option("starting-version", 2).table("input").where("id > 1");
+    assertThatThrownBy(() -> runStream(rows, "output", "second", Map.of()))
         .hasMessageContaining(RERUN_ERROR);
-    assertOutput("1", "2");
-  }
-
-  private Dataset<Row> joinTextFile(Path file) {
-    var rows =
-        JavaSparkContext.fromSparkContext(spark.sparkContext())
-            .textFile(file.toString())
-            .map(line -> RowFactory.create(Long.parseLong(line)));
-    return readInput().join(spark.createDataFrame(rows, StructType.fromDDL("id BIGINT")), "id");
   }
 
   @Test
@@ -166,47 +178,54 @@ class StreamWriterIdTest extends StreamFixture {
   }
 
   @Test
+  void refusesNewCheckpointAfterAJoinInputGainedAColumnOfTheOther() throws Exception {
+    runSql("CREATE TABLE users AS SELECT id, 'a' AS name FROM range(5)");
+    Supplier<Dataset<Row>> defineQuery =
+        () ->
+            readInput()
+                .as("i")
+                .join(spark.table("users").as("u"), "id")
+                .where("u.name = 'a'")
+                .select("id", "p");
+    runStream(defineQuery.get(), "output", "first", Map.of());
+    runSql("ALTER TABLE input ADD COLUMN name STRING");
+    assertThatThrownBy(() -> runStream(defineQuery.get(), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+  }
+
+  @Test
   void refusesNewCheckpointOfADeduplicationAfterAddColumn() throws Exception {
     runStream(readInput().dropDuplicates().select("id", "p"), "output", "first", Map.of());
     runSql("ALTER TABLE input ADD COLUMN unused INT");
-    KnownBugs.expectFailure(
-        "spark-new-checkpoint-after-add-column-doubles-rows",
-        () ->
-            assertThatThrownBy(
-                    () ->
-                        runStream(
-                            readInput().dropDuplicates().select("id", "p"),
-                            "output",
-                            "second",
-                            Map.of()))
-                .hasMessageContaining(RERUN_ERROR));
+    assertThatThrownBy(
+            () ->
+                runStream(
+                    readInput().dropDuplicates().select("id", "p"), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
   }
 
   @Test
   void refusesNewCheckpointAfterAnEditWithoutInput() throws Exception {
     copyInput("first");
     runStream(readInput().where("id > 0"), "output", "first", Map.of());
-    KnownBugs.expectFailure(
-        "spark-fingerprint-variants-double-rows",
-        () ->
-            assertThatThrownBy(
-                    () -> runStream(readInput().where("id > 0"), "output", "second", Map.of()))
-                .hasMessageContaining(RERUN_ERROR));
+    assertThatThrownBy(() -> runStream(readInput().where("id > 0"), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
   }
 
   @Test
   void refusesNewCheckpointOfAnEditedQuery() throws Exception {
     copyInput("first");
+    Dataset<Row> edited = readInput().selectExpr("id", "'a' AS p");
     for (int id = 4; id <= 5; id++) {
       runSql("INSERT INTO input VALUES (%s, 'a')".formatted(id));
-      runStream(readInput().where("id > 0"), "output", "first", Map.of());
+      runStream(edited, "output", "first", Map.of());
     }
     // The creation, three micro-batches and one fence.
     assertThat(getVersion("output")).isEqualTo(5);
-    assertThatThrownBy(() -> runStream(readInput().where("id > 0"), "output", "second", Map.of()))
+    assertThatThrownBy(() -> runStream(edited, "output", "second", Map.of()))
         .hasMessageContaining(RERUN_ERROR);
     runSql("TRUNCATE TABLE output");
-    runStream(readInput().where("id > 0"), "output", "second", Map.of());
+    runStream(edited, "output", "second", Map.of());
     assertOutput("1", "2", "3", "4", "5");
   }
 
@@ -219,22 +238,13 @@ class StreamWriterIdTest extends StreamFixture {
   }
 
   @Test
-  void distinguishesQueriesByFunctionsArgumentsAndSubqueries() throws Exception {
-    registerHook(() -> {});
-    List<String> expressions =
-        List.of(
-            "url_encode(p)",
-            "url_decode(p)",
-            "run_hook(id)",
-            "run_hook(id + 1)",
-            "(SELECT max(id) FROM range(3))",
-            "(SELECT max(id) FROM range(4))");
-    for (int index = 0; index < expressions.size(); index++) {
-      Dataset<Row> rows =
-          readInput().selectExpr("id", "string(" + expressions.get(index) + ") AS p");
-      runStream(rows, "output", "checkpoint" + index, Map.of());
-    }
-    assertThat(queryRows("TABLE output")).hasSize(3 * expressions.size());
+  void distinguishesQueriesOfOneSourceByConstantColumns() throws Exception {
+    runStream(readInput().selectExpr("id", "'a' AS p"), "output", "first", Map.of());
+    runStream(readInput().withColumn("p", functions.lit("b")), "output", "second", Map.of());
+    assertThatThrownBy(
+            () -> runStream(readInput().selectExpr("id", "'b' AS p"), "output", "third", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+    assertOutput("1", "1", "2", "2", "3", "3");
   }
 
   @Test

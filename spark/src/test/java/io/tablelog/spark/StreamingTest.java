@@ -385,7 +385,12 @@ class StreamingTest extends StreamFixture {
             () -> runStream(input.selectExpr("id", "1 AS extra"), "typed", "second", Map.of()))
         .hasStackTraceContaining("extra");
     assertThatThrownBy(
-            () -> runStream(input.selectExpr("nullif(id, 1) AS id"), "typed", "third", Map.of()))
+            () ->
+                runStream(
+                    input.selectExpr("nullif(id, 1) AS id"),
+                    "typed",
+                    "third",
+                    Map.of("writer-id", "third")))
         .hasStackTraceContaining("NOT_NULL_ASSERT_VIOLATION");
     assertThat(queryRows("SELECT id, absent, to_json(s), p FROM typed"))
         .containsExactly("1,null,[{\"x\":1,\"y\":\"a\"}],a");

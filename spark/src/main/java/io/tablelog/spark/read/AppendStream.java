@@ -57,6 +57,10 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
     this.head = readHead(plannedVersion);
   }
 
+  public String getTableId() {
+    return tableId;
+  }
+
   /** Identifies the table and the start of a new stream, unless that depends on when it starts. */
   public Optional<String> describeFixedStart() {
     return options.describeFixedStart().map(start -> tableId + start);

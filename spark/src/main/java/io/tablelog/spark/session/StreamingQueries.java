@@ -52,7 +52,8 @@ public final class StreamingQueries {
     return query.sink() instanceof ForeachBatchSink;
   }
 
-  private static boolean isRunningMicroBatch(StreamExecution query) {
+  /** Returns whether {@code query} has passed a micro-batch to its sink, which has not returned. */
+  public static boolean isRunningMicroBatch(StreamExecution query) {
     var context = query.getLatestExecutionContext();
     IncrementalExecution execution = context.executionPlan();
     return query.isActive()

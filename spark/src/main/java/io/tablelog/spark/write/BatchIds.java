@@ -61,30 +61,17 @@ public final class BatchIds {
   /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
   public static JobResult commitJob(Job job, Map<String, String> options) {
     Optional<BatchId> batch = takeBatchId(options);
-    if (findMicroBatch().isPresent() || batch.filter(CollectedRows::hasRowHash).isPresent()) {
+    if (findMicroBatch().isPresent()) {
       checkRetry(job, batch);
     }
     JobResult result =
-        callInterruptibly(
-            () ->
-                batch
-                    .map(id -> job.commitBatch(omitCheckedRowHash(job, id)))
-                    .orElseGet(job::commitWithoutBatchId));
+        callInterruptibly(() -> batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
     if (result.duplicate()) {
       checkRetry(job, batch);
       StreamingQueries.advanceState();
     }
     CommitReports.storeCommit(new Committed(result.version(), result.duplicate(), result.undone()));
     return result;
-  }
-
-  /** A replay may have other rows, which the job's own lookup would refuse. */
-  private static BatchId omitCheckedRowHash(Job job, BatchId batch) {
-    return CollectedRows.hasRowHash(batch)
-            && job instanceof TableJob change
-            && change.getTable().findBatch(batch).isPresent()
-        ? batch.withSourceId("")
-        : batch;
   }
 
   /** The job's own lookup lacks the checks of a micro-batch. */
@@ -136,7 +123,6 @@ public final class BatchIds {
         values
             .findValue(SOURCE_ID)
             .or(() -> findMicroBatch().map(MicroBatch::getSourceId))
-            .or(CollectedRows::findSourceId)
             .orElse("");
     return Optional.of(BatchId.of(writerId.get(), batchNumber.get()).withSourceId(sourceId));
   }
@@ -156,7 +142,8 @@ public final class BatchIds {
         .filter(
             setting ->
                 setting.getKey().startsWith(prefix)
-                    && !setting.getKey().startsWith(CommitReports.PREFIX))
+                    && !setting.getKey().startsWith(CommitReports.PREFIX)
+                    && !setting.getKey().equals(ForeachBatchRetries.TIMEOUT_SETTING))
         .collect(
             toMap(setting -> setting.getKey().substring(prefix.length()), Map.Entry::getValue));
   }

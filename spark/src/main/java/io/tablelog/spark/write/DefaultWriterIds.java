@@ -2,46 +2,66 @@ package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableSet;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.OperationMismatchException;
 import io.tablelog.client.Table;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.streaming.OutputMode;
 
 /**
- * Tracks the writers that are named by {@link MicroBatch#getDefaultWriterId}, which does not show
- * their query. Such a writer is registered once the table has the fingerprint of its query, or the
- * query is known to have none. Earlier releases registered no writer.
+ * Tracks the generated writer ids that do not show the sources of their query: {@link
+ * MicroBatch#getDefaultWriterId}, and those with one of the {@link SecondReleaseFingerprints}. Such
+ * a writer is registered once the table has the fingerprints of its query, or the query is known to
+ * have none. Earlier releases registered no writer.
  */
 final class DefaultWriterIds {
   private static final Pattern DEFAULT_ID =
       Pattern.compile("spark-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
-  private static final String REGISTRATION_SUFFIX = "-registered";
+  private static final Pattern SECOND_RELEASE_ID = Pattern.compile("(spark-\\p{XDigit}{32})-\\d+");
 
   private DefaultWriterIds() {}
 
   /**
-   * Registers the default writer of {@code query} if it has appended, or is {@code
-   * currentWriterId}.
+   * Registers the default writer of {@code query} and {@code storedWriterId}, each if it has
+   * appended or is {@code currentWriterId}.
    */
-  static void registerWriter(
-      StreamExecution query, Table table, MicroBatch batch, String currentWriterId) {
-    String writerId = batch.getDefaultWriterId();
-    BatchId registration = BatchId.of(writerId + REGISTRATION_SUFFIX, 0);
-    if (!query.outputMode().equals(OutputMode.Append())
-        || !(writerId.equals(currentWriterId) || hasAppended(table, writerId))
-        || table.findBatch(registration).isPresent()) {
+  static void registerWriters(
+      StreamExecution query,
+      Table table,
+      MicroBatch batch,
+      String storedWriterId,
+      String currentWriterId) {
+    if (!query.outputMode().equals(OutputMode.Append())) {
       return;
     }
-    GeneratedWriterIds.storeFingerprint(query, table, batch, new SinkCheckpoint(writerId, 0));
-    try (Append append = table.beginAppend()) {
-      append.setOperation(WriterFence.OPERATION);
-      append.commitBatch(registration);
+    for (String writerId : ImmutableSet.of(batch.getDefaultWriterId(), storedWriterId)) {
+      BatchId registration = findRegistrationId(writerId).map(id -> BatchId.of(id, 0)).orElse(null);
+      if (registration != null
+          && (writerId.equals(currentWriterId) || hasAppended(table, writerId))
+          && table.findBatch(registration).isEmpty()) {
+        GeneratedWriterIds.storeFingerprints(query, table, batch, new SinkCheckpoint(writerId, 0));
+        try (Append append = table.beginAppend()) {
+          append.setOperation(WriterFence.OPERATION);
+          append.commitBatch(registration);
+        }
+      }
     }
+  }
+
+  /** All generations of one fingerprint share a registration. */
+  private static Optional<String> findRegistrationId(String writerId) {
+    Matcher generation = SECOND_RELEASE_ID.matcher(writerId);
+    return (generation.matches()
+            ? Optional.of(generation.group(1))
+            : Optional.of(writerId).filter(DEFAULT_ID.asMatchPredicate()))
+        .map(prefix -> prefix + "-registered");
   }
 
   /**
@@ -56,12 +76,11 @@ final class DefaultWriterIds {
     writerIds.remove(batch.getDefaultWriterId());
     for (String writerId : writerIds) {
       checkState(
-          !DEFAULT_ID.matcher(writerId).matches()
-              || writerIds.contains(writerId + REGISTRATION_SUFFIX)
+          findRegistrationId(writerId).map(writerIds::contains).orElse(true)
               || !hasAppended(table, writerId)
               || SinkWriter.loadChain(table, new SinkCheckpoint(writerId, 0)).stream()
                   .allMatch(SinkWriter::isUndone),
-          "A query has written to table %s from another checkpoint as writerId=%s, with a release that stored no fingerprint of it, so this query may write the same input again. If it is the same query, use that checkpoint or empty the table. Otherwise set a writer-id for this query",
+          "A query has written to table %s from another checkpoint as writerId=%s, with a release that stored no fingerprint of its sources, so this query may write the same input again. If it is the same query, use that checkpoint or empty the table. Otherwise set a writer-id for this query",
           table.getName(),
           writerId);
     }

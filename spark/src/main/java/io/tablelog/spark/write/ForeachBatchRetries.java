@@ -12,6 +12,11 @@ import io.tablelog.client.Table;
 import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.network.util.JavaUtils;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.streaming.runtime.ProgressContext;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * it takes a missing source id, of the write or of the original commit, for a match.
  */
 final class ForeachBatchRetries {
+  static final String TIMEOUT_SETTING = "spark.tablelog.foreachBatchTimeout";
+
+  private static final String DEFAULT_TIMEOUT = "30s";
+  private static final long POLL_INTERVAL_MILLIS = 20;
   private static final CheckpointFile<SourceIdStart> FILE =
       new CheckpointFile<>("tablelog-foreach-batch", SourceIdStart.class);
   private static final Cache<StreamExecution, @Nullable SourceIdStart> STARTS =
@@ -39,10 +48,9 @@ final class ForeachBatchRetries {
    */
   static Optional<Committed> findDuplicate(Table table, BatchId batch, String operation) {
     Optional<StreamExecution> query = StreamingQueries.findCurrentQuery();
-    if (query.isEmpty() && (batch.sourceId().isEmpty() || CollectedRows.hasRowHash(batch))) {
+    if (query.isEmpty() && batch.sourceId().isEmpty()) {
       checkRunningMicroBatches(table, batch);
-      checkCollectedRows(table, batch);
-      return table.findDuplicate(batch.withSourceId(""), operation);
+      return table.findDuplicate(batch, operation);
     }
     Optional<MicroBatch> origin =
         query
@@ -84,44 +92,61 @@ final class ForeachBatchRetries {
   }
 
   /**
-   * Checks a write that has neither the thread, the session nor the rows of a micro-batch. If its
-   * batch number is the epoch of running micro-batches, one of them must have made the original.
+   * Checks a write that has neither the thread, the session nor the DataFrame of a micro-batch, and
+   * so may belong to any running function or to none. It is a duplicate only if each running
+   * micro-batch can have made the original commit, or completes without waiting for this write.
    */
   private static void checkRunningMicroBatches(Table table, BatchId batch) {
-    List<MicroBatch> candidates =
+    List<RunningFunction> functions =
         StreamingQueries.listForeachBatchQueries()
-            .map(MicroBatch::of)
-            .filter(running -> running.epoch() == batch.batchNumber())
+            .map(
+                query ->
+                    new RunningFunction(
+                        query, query.getLatestExecutionContext(), MicroBatch.of(query)))
+            // A query can have started its next trigger since the listing.
+            .filter(function -> StreamingQueries.isRunningMicroBatch(function.query()))
             .toList();
-    if (candidates.isEmpty()) {
+    CommittedBatch original = functions.isEmpty() ? null : table.findBatch(batch).orElse(null);
+    if (original == null) {
       return;
     }
-    Optional<CommittedBatch> original = table.findBatch(batch);
-    if (original.isPresent()
-        && candidates.stream().noneMatch(running -> running.madeCommit(table, original.get()))) {
-      throw candidates.get(0).createReuseError(table, original.get());
+    String timeout =
+        SparkSession.active().sessionState().conf().getConfString(TIMEOUT_SETTING, DEFAULT_TIMEOUT);
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(JavaUtils.timeStringAsMs(timeout));
+    for (RunningFunction function : functions) {
+      checkState(
+          function.batch().madeCommit(table, original)
+              || function.awaitFunctionReturn(deadlineNanos),
+          "Cannot write micro-batch %s or rerun a job: batch %s of writerId=%s was committed as version %s of table %s before that micro-batch of query %s was planned. This write may belong to its foreachBatch function, which has not returned within %s=%s; nothing was committed. If it does, the checkpoint is new or was rolled back: use the checkpoint that wrote that version, or a new writer id. If this is the rerun of another job, or micro-batches share the batch id on purpose, set a non-empty source-id",
+          function.batch().epoch(),
+          batch.batchNumber(),
+          batch.writerId(),
+          original.version(),
+          table.getName(),
+          function.query().id(),
+          TIMEOUT_SETTING,
+          timeout);
     }
   }
 
-  /** Other rows than the original's are a retry only if a running micro-batch can have made it. */
-  private static void checkCollectedRows(Table table, BatchId batch) {
-    if (!CollectedRows.hasRowHash(batch)) {
-      return;
+  /** One call of a foreachBatch function. */
+  private record RunningFunction(StreamExecution query, ProgressContext context, MicroBatch batch) {
+    /** Returns false if the function has failed, or still runs at {@code deadlineNanos}. */
+    boolean awaitFunctionReturn(long deadlineNanos) {
+      while (!hasReturned() && query.isActive() && System.nanoTime() - deadlineNanos < 0) {
+        try {
+          Thread.sleep(POLL_INTERVAL_MILLIS);
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new CompletionException(e);
+        }
+      }
+      return hasReturned();
     }
-    table
-        .findBatch(batch)
-        .filter(original -> CollectedRows.hasRowHash(original.batch()))
-        .ifPresent(
-            original ->
-                checkState(
-                    original.batch().sourceId().equals(batch.sourceId())
-                        || StreamingQueries.listForeachBatchQueries()
-                            .map(MicroBatch::of)
-                            .anyMatch(running -> running.madeCommit(table, original)),
-                    "Batch %s of writerId=%s was committed as version %s of table %s with other rows; nothing was committed. If foreachBatch makes this write, its checkpoint is new or was rolled back: use the checkpoint that wrote that version, or a new writer id. If this is the rerun of another job, set source-id to the empty string",
-                    batch.batchNumber(),
-                    batch.writerId(),
-                    original.version(),
-                    table.getName()));
+
+    private boolean hasReturned() {
+      return context.getDuration("addBatch").isDefined();
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommittedBatch;
@@ -10,15 +9,17 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 
 /**
- * Derives a new checkpoint's writer id from the query's fingerprint, so that the same query cannot
- * add its rows a second time from another checkpoint. Once those rows are gone, the next checkpoint
+ * Derives a new checkpoint's writer id from the query's fingerprints, so that the same input cannot
+ * be added a second time from another checkpoint. Once those rows are gone, the next checkpoint
  * takes the next generation of that id.
  */
 final class GeneratedWriterIds {
@@ -34,49 +35,52 @@ final class GeneratedWriterIds {
     if (fingerprints.isEmpty()) {
       return new WriterChange(batch.getDefaultWriterId(), List.of());
     }
-    List<CommittedBatch> firstBatches =
-        new ArrayList<>(listFirstBatches(table, fingerprints.get(0)));
-    SinkCheckpoint next =
-        new SinkCheckpoint(formatWriterId(fingerprints.get(0), firstBatches.size()), 0);
-    for (String fingerprint : Iterables.skip(fingerprints, 1)) {
-      firstBatches.addAll(listFirstBatches(table, fingerprint));
+    List<CommittedBatch> firstBatches = new ArrayList<>();
+    List<SinkWriter> nextGenerations = new ArrayList<>();
+    for (String fingerprint : fingerprints) {
+      List<CommittedBatch> generations = listFirstBatches(table, fingerprint);
+      firstBatches.addAll(generations);
+      SinkCheckpoint next = new SinkCheckpoint(formatWriterId(fingerprint, generations.size()), 0);
+      nextGenerations.add(new SinkWriter(table, next, Optional.empty()));
     }
+    SecondReleaseFingerprints.computeFingerprint(query)
+        .ifPresent(fingerprint -> firstBatches.addAll(listFirstBatches(table, fingerprint)));
     firstBatches.sort(Comparator.comparingLong(CommittedBatch::version).reversed());
 
-    List<SinkWriter> formerWriters = new ArrayList<>();
-    if (!firstBatches.isEmpty()) {
-      // Loaded before the check, so that the fence fails if the writer commits after the check.
-      List<SinkWriter> chain = loadChain(table, firstBatches.get(0));
-      SinkWriter newest = chain.get(chain.size() - 1);
-      if (firstBatches.get(0).batch().sourceId().startsWith(batch.getSourceId())) {
-        return new WriterChange(newest.getId(), List.of());
+    // Loaded before the check, so that a fence fails if its writer commits after the check.
+    Map<String, SinkWriter> formerWriters = new LinkedHashMap<>();
+    for (CommittedBatch first : firstBatches) {
+      List<SinkWriter> chain = loadChain(table, first);
+      SinkWriter last = chain.get(chain.size() - 1);
+      if (first.batch().sourceId().startsWith(batch.getSourceId())) {
+        return new WriterChange(last.getId(), List.of());
       }
-      checkRowsRemoved(table, firstBatches);
-      formerWriters.add(newest);
+      formerWriters.putIfAbsent(last.getId(), last);
     }
+    checkRowsRemoved(table, firstBatches);
     DefaultWriterIds.checkAllRegistered(table, batch);
-    if (!FirstReleaseSinks.allowsRollback(query)) {
-      return new WriterChange(next.writerId(), formerWriters);
-    }
-    // The generation then consists of one fence, which names the id that both releases use.
-    formerWriters.add(new SinkWriter(table, next, Optional.empty()));
-    return new WriterChange(batch.getDefaultWriterId(), formerWriters);
+    // The other generations consist of one fence, which names the id that the query uses.
+    nextGenerations.forEach(next -> formerWriters.putIfAbsent(next.getId(), next));
+    return new WriterChange(
+        FirstReleaseSinks.allowsRollback(query)
+            ? batch.getDefaultWriterId()
+            : nextGenerations.get(0).getId(),
+        List.copyOf(formerWriters.values()));
   }
 
   /**
-   * Makes a generation of the fingerprint of {@code query} lead to the writer {@code start}, unless
-   * one does.
+   * Makes a generation of each fingerprint of {@code query} lead to the writer {@code start},
+   * unless one does.
    */
-  static void storeFingerprint(
+  static void storeFingerprints(
       StreamExecution query, Table table, MicroBatch batch, SinkCheckpoint start) {
-    Optional<String> fingerprint = QueryFingerprints.computeCurrentFingerprint(query);
-    if (fingerprint.isEmpty() || start.writerId().contains(fingerprint.get())) {
-      return;
-    }
-    int generation = 0;
-    while (!claimGeneration(
-        table, BatchId.of(formatWriterId(fingerprint.get(), generation), 0), batch, start)) {
-      generation++;
+    for (String fingerprint : QueryFingerprints.computeFingerprints(query)) {
+      int generation = 0;
+      while (!start.writerId().contains(fingerprint)
+          && !claimGeneration(
+              table, BatchId.of(formatWriterId(fingerprint, generation), 0), batch, start)) {
+        generation++;
+      }
     }
   }
 
@@ -97,6 +101,9 @@ final class GeneratedWriterIds {
 
   /** Checks the generations that began with {@code firstBatches}, from the newest to the oldest. */
   private static void checkRowsRemoved(Table table, List<CommittedBatch> firstBatches) {
+    if (firstBatches.isEmpty()) {
+      return;
+    }
     Snapshot head = table.getSnapshot();
     if (head.getRowCount() == 0) {
       return;
@@ -104,13 +111,13 @@ final class GeneratedWriterIds {
     long emptyVersion = 0;
     for (CommittedBatch first : firstBatches) {
       List<SinkWriter> chain = loadChain(table, first);
-      // Generations that storeFingerprint has added can have written concurrently.
+      // Generations that storeFingerprints has added can have written concurrently.
       if (emptyVersion > 0 && findLastWrite(chain) < emptyVersion) {
         continue;
       }
       checkState(
           chain.stream().allMatch(SinkWriter::isUndone),
-          "The same query has written to table %s from another checkpoint, starting in version %s, and would write its input again. Use that checkpoint, empty the table, or set a new writer-id to write the input again. Queries that differ only in their names or in user-defined code also need their own writer-id",
+          "A query on the same source has written to table %s from another checkpoint, starting in version %s, so this one may write the same input again. If it is the same query, use that checkpoint, empty the table, or set a new writer-id to write the input again. If it is another query, give it its own writer-id",
           table.getName(),
           first.version());
       OptionalLong restore = table.findUndoingRestore(first.version());

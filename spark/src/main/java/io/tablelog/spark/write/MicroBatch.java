@@ -103,14 +103,13 @@ record MicroBatch(
 
   /** Returns whether an earlier attempt of this micro-batch made the commit {@code original}. */
   boolean madeCommit(Table table, CommittedBatch original) {
-    String sourceId = getMicroBatchId(original);
+    String sourceId = original.batch().sourceId();
     if (!sourceId.isEmpty() && !sourceId.equals(offsetHash)) {
       return sourceId.equals(getSourceId());
     }
     // The first release stored only the offsets' hash, and nothing in foreachBatch. Such a commit
     // is from this micro-batch only if the micro-batch was planned before it.
-    long version = original.version();
-    Instant commitTime = table.readHistory(version - 1, version).iterator().next().timestamp();
+    Instant commitTime = table.readCommitTime(original);
     // Any batch job can have made a commit without a source id, so that case tolerates no skew.
     return sourceId.isEmpty()
         ? planningTime.isBefore(commitTime)
@@ -119,15 +118,7 @@ record MicroBatch(
 
   /** Like {@link #madeCommit}, for the sink, whose commits have a source id in every release. */
   boolean madeSinkCommit(Table table, CommittedBatch original) {
-    return !getMicroBatchId(original).isEmpty() && madeCommit(table, original);
-  }
-
-  /**
-   * Returns the source id of {@code commit}, unless that is a hash of rows, which names no
-   * micro-batch.
-   */
-  private static String getMicroBatchId(CommittedBatch commit) {
-    return CollectedRows.hasRowHash(commit.batch()) ? "" : commit.batch().sourceId();
+    return !original.batch().sourceId().isEmpty() && madeCommit(table, original);
   }
 
   /** Returns whether this micro-batch may have been planned before {@code commitTime}. */

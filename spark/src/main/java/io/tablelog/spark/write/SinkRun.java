@@ -94,10 +94,10 @@ public final class SinkRun {
     if (!stored.equals(Optional.of(writer.start()))) {
       SinkCheckpoint.FILE.writeContent(query, writer.start(), /* overwrites= */ stored.isPresent());
     }
-    DefaultWriterIds.registerWriter(query, table, batch, writer.getId());
-    if (requestedId.isEmpty() && hasWriterId) {
-      // The query may have been edited since its writer id was generated.
-      GeneratedWriterIds.storeFingerprint(query, table, batch, writer.start());
+    DefaultWriterIds.registerWriters(query, table, batch, chain.get(0).getId(), writer.getId());
+    if (requestedId.isEmpty() && (hasWriterId || batch.replayed())) {
+      // The query may have been edited, or a driver has died between its fences.
+      GeneratedWriterIds.storeFingerprints(query, table, batch, writer.start());
     }
     writerId = writer.getId();
     return duplicate;
