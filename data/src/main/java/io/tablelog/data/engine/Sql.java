@@ -79,11 +79,14 @@ public final class Sql {
 
   /** Returns a query with the columns of {@code schema} and no rows. */
   public static String selectNoRows(Schema schema) {
+    return selectNoRows(schema.getFields());
+  }
+
+  public static String selectNoRows(List<Field> columns) {
     return "SELECT %s WHERE false"
         .formatted(
             joinItems(
-                schema.getFields(),
-                field -> formatNull(field.type()) + " AS " + quoteName(field.name())));
+                columns, field -> formatNull(field.type()) + " AS " + quoteName(field.name())));
   }
 
   /** Combines queries in a balanced tree, because the parser limits nesting. */

@@ -52,6 +52,7 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
             // add some.
             session.describeQuery(
                 "SELECT 1 FROM (%s) WHERE %s IS NULL".formatted(Sql.selectNoRows(schema), sql));
+            ComparisonRules.checkExpression(session, schema, tree);
             assignments.put(field, sql);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(

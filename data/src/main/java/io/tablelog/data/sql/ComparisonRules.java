@@ -1,204 +1,278 @@
 package io.tablelog.data.sql;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Streams;
-import com.google.common.primitives.Doubles;
-import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.Literal;
-import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
-import io.tablelog.core.schema.StructType;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
-import java.math.BigDecimal;
+import io.tablelog.data.engine.ValueType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
- * Refuses the comparisons of a column or nested field for which DuckDB's implicit cast changes an
- * operand, so that a job would change rows that its condition does not name.
+ * Finds the comparisons in a job's SQL and the types of their operands, for {@link OperandCasts}.
+ *
+ * @param fromClause provides the names that are in scope
+ * @param addCtes puts a query into the scope of the enclosing WITH clauses
  */
-record ComparisonRules(Session session, Schema schema) {
-  void checkTree(JsonNode node) {
-    if (node.has("cte_map") || node.path("class").asText().equals("LAMBDA")) {
-      // A name in another scope need not be a column of the table.
+record ComparisonRules(Session session, String fromClause, UnaryOperator<String> addCtes) {
+  /** These compare their second argument with the elements or the keys of the first. */
+  private static final Set<String> SEARCH_FUNCTIONS =
+      Set.of(
+          "contains",
+          "list_contains",
+          "list_has",
+          "list_position",
+          "list_indexof",
+          "array_contains",
+          "array_has",
+          "array_position",
+          "array_indexof",
+          "map_contains");
+
+  /** These compare their two arguments, or the elements of both. */
+  private static final Set<String> EQUALITY_FUNCTIONS =
+      Set.of(
+          "nullif",
+          "list_has_any",
+          "list_has_all",
+          "list_intersect",
+          "array_has_any",
+          "array_has_all",
+          "array_intersect",
+          "&&",
+          "@>",
+          "<@");
+
+  private static final String SELECT_ONE = "SELECT 1";
+
+  /** An operand before its type is known. See {@link Operand#isInclusiveUpperBound}. */
+  private record Expression(JsonNode node, boolean isInclusiveUpperBound) {}
+
+  /** Expressions with equal keys form one {@link Operand}. */
+  private record OperandKey(String type, boolean dependsOnRow, boolean isInclusiveUpperBound) {}
+
+  /** Checks {@code expression}, which binds to {@code schema}. */
+  static void checkExpression(Session session, Schema schema, JsonNode expression) {
+    List<Field> columns = new ColumnUsage(expression).findUsedColumns(schema);
+    String fromClause = columns.isEmpty() ? "" : "FROM (" + Sql.selectNoRows(columns) + ")";
+    new ComparisonRules(session, fromClause, query -> query).checkTree(expression);
+  }
+
+  private void checkTree(JsonNode node) {
+    if (node.has("cte_map")) {
+      node.forEach(enterQuery(node)::checkTree);
+      return;
+    }
+    List<JsonNode> arguments = listArguments(node);
+    if (arguments.size() > 1
+        && arguments.get(1).path("syntax_type").asText().equals("LAMBDA_KEYWORD")) {
+      for (int index = 0; index < arguments.size(); index++) {
+        (index == 1 ? enterLambda(arguments.get(0), arguments.get(1)) : this)
+            .checkTree(arguments.get(index));
+      }
       return;
     }
     if (node.path("subquery_type").asText().equals("ANY")) {
       checkSubquery(node);
     } else if (node.path("type").asText().startsWith("COMPARE_")) {
-      checkOperands(
-          (node.has("children") ? node.path("children") : node)
-              .valueStream()
-              .filter(operand -> operand.has("class"))
-              .toList(),
-          isOrdering(node.path("type")));
+      checkExpressions(listCompared(node), isOrdering(node.path("type")), /* areElements= */ false);
+    } else if (arguments.size() == 2) {
+      checkFunction(Ascii.toLowerCase(node.path("function_name").asText()), arguments);
     }
     node.forEach(this::checkTree);
+  }
+
+  private ComparisonRules enterQuery(JsonNode query) {
+    ObjectNode select = SqlParser.parseSelect(session, SELECT_ONE);
+    ObjectNode withCtes = select.deepCopy().set("cte_map", query.path("cte_map"));
+    String withSql = SqlParser.formatQuery(session, withCtes);
+    String withClause = withSql.substring(0, withSql.lastIndexOf(SELECT_ONE));
+    if (query.has("from_table")) {
+      select.set("from_table", query.path("from_table"));
+    }
+    return new ComparisonRules(
+        session,
+        SqlParser.formatQuery(session, select).substring(SELECT_ONE.length()),
+        withClause.isEmpty()
+            ? addCtes
+            : inner -> addCtes.apply(withClause + " FROM (" + inner + ")"));
+  }
+
+  /** The first parameter is an element of {@code list}. The others get no type. */
+  private ComparisonRules enterLambda(JsonNode list, JsonNode lambda) {
+    List<String> columns = new ArrayList<>();
+    for (JsonNode names : lambda.path("lhs").findValues("column_names")) {
+      columns.add(
+          (columns.isEmpty() ? "unnest(" + formatNodes(List.of(list)) + ")" : "NULL")
+              + " AS "
+              + Sql.quoteName(names.path(0).asText()));
+    }
+    if (!fromClause.isBlank()) {
+      columns.add("*");
+    }
+    return new ComparisonRules(
+        session, "FROM (SELECT %s %s)".formatted(String.join(", ", columns), fromClause), addCtes);
   }
 
   private static boolean isOrdering(JsonNode comparison) {
     return comparison.asText().matches(".*(THAN|BETWEEN).*");
   }
 
-  private void checkOperands(List<JsonNode> operands, boolean isOrdering) {
-    for (JsonNode operand : operands) {
-      findColumn(operand)
-          .ifPresent(column -> operands.forEach(other -> checkOperand(column, other, isOrdering)));
+  private static List<Expression> listCompared(JsonNode comparison) {
+    String upperBound =
+        switch (comparison.path("type").asText()) {
+          case "COMPARE_LESSTHANOREQUALTO", "COMPARE_GREATERTHAN" -> "right";
+          case "COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHAN" -> "left";
+          default -> "upper";
+        };
+    if (comparison.has("children")) {
+      return wrapNodes(comparison.path("children").valueStream().toList());
     }
+    return comparison
+        .propertyStream()
+        .filter(child -> child.getValue().has("class"))
+        .map(child -> new Expression(child.getValue(), child.getKey().equals(upperBound)))
+        .toList();
+  }
+
+  private static List<Expression> wrapNodes(List<JsonNode> nodes) {
+    return nodes.stream().map(node -> new Expression(node, false)).toList();
+  }
+
+  private void checkExpressions(
+      List<Expression> expressions, boolean isOrdering, boolean areElements) {
+    if (!expressions.stream().allMatch(expression -> isRow(expression.node()))) {
+      new OperandCasts(session, isOrdering, areElements).checkOperands(bindOperands(expressions));
+      return;
+    }
+    // A row can have both constants and columns.
     ListMultimap<Integer, JsonNode> elementsByIndex = ArrayListMultimap.create();
-    for (JsonNode operand : operands) {
+    for (Expression row : expressions) {
       int index = 0;
-      for (JsonNode element : listRowElements(operand)) {
+      for (JsonNode element : listArguments(row.node())) {
         elementsByIndex.put(index++, element);
       }
     }
-    Multimaps.asMap(elementsByIndex)
-        .values()
-        .forEach(elements -> checkOperands(elements, isOrdering));
-  }
-
-  private void checkOperand(Field column, JsonNode operand, boolean isOrdering) {
-    if (operand.path("subquery_type").asText().equals("SCALAR")) {
-      checkSubqueryColumn(column, operand, 0, isOrdering);
-    } else if (operand.at("/literal/kind").asText().equals("STRING")) {
-      checkText(column, operand.at("/literal/text").asText());
-    } else if (column.type() == PrimitiveType.STRING
-        && !findColumn(operand).equals(Optional.of(column))) {
-      String sql = SqlParser.formatExpressions(session, List.of(operand));
-      String type =
-          listTypes("SELECT %s FROM (%s)".formatted(sql, Sql.selectNoRows(schema))).get(0);
-      checkArgument(
-          !Sql.isExactNumber(type) && !Sql.isFloatingPoint(type),
-          "Column '%s' is compared with the number %s, which other strings would also equal; quote the number, or cast the column",
-          column,
-          sql);
+    for (List<JsonNode> elements : Multimaps.asMap(elementsByIndex).values()) {
+      checkExpressions(wrapNodes(elements), isOrdering, /* areElements= */ true);
     }
   }
 
-  /** DuckDB casts {@code text} to the column's type, and discards what that type cannot hold. */
-  private void checkText(Field column, String text) {
-    String number = text.strip().replace("_", "");
-    if (column.type() == PrimitiveType.DATE) {
-      checkArgument(
-          !text.contains(":") || areCastsEqual(text, "DATE", "TIMESTAMP"),
-          "Column '%s' is compared with the string '%s', whose time of day would be dropped; remove the time, or cast the string to TIMESTAMP",
-          column,
-          text);
-    } else if (column.type() == PrimitiveType.TIMESTAMP_NTZ) {
-      checkArgument(
-          !text.matches(".*:.*[-+A-Za-z].*") || areCastsEqual(text, "TIMESTAMP", "TIMESTAMPTZ"),
-          "Column '%s' is compared with the string '%s', whose offset would be dropped; remove the offset, or cast the string to TIMESTAMPTZ",
-          column,
-          text);
-    } else if (Sql.isExactNumber(Sql.formatType(column.type()))
-        && Doubles.tryParse(number) != null) {
-      checkArgument(
-          Literal.convertObject(column.type(), new BigDecimal(number)).exact(),
-          "Column '%s' is compared with the string '%s', which would be rounded; remove the quotes, or cast it to a wider DECIMAL",
-          column,
-          text);
+  private void checkFunction(String name, List<JsonNode> arguments) {
+    List<Operand> operands = new ArrayList<>();
+    if (EQUALITY_FUNCTIONS.contains(name)) {
+      operands.addAll(bindOperands(wrapNodes(arguments)));
+    } else if (SEARCH_FUNCTIONS.contains(name)) {
+      for (Operand collection : bindOperands(wrapNodes(arguments.subList(0, 1)))) {
+        collection.listChildren().values().stream().limit(1).forEach(operands::add);
+      }
+      operands.addAll(bindOperands(wrapNodes(arguments.subList(1, 2))));
     }
-  }
-
-  private boolean areCastsEqual(String text, String firstType, String secondType) {
-    return session
-        .queryTexts(
-            "SELECT 'different' WHERE TRY_CAST(%1$s AS %2$s) <> TRY_CAST(%1$s AS %3$s)"
-                .formatted(Sql.quoteText(text), firstType, secondType))
-        .isEmpty();
+    new OperandCasts(session, /* isOrdering= */ false, /* unifiesTypes= */ true)
+        .checkOperands(operands);
   }
 
   private void checkSubquery(JsonNode node) {
-    List<JsonNode> elements = listRowElements(node.path("child"));
-    List<JsonNode> operands = elements.isEmpty() ? List.of(node.path("child")) : elements;
-    for (int index = 0; index < operands.size(); index++) {
-      Optional<Field> column = findColumn(operands.get(index));
-      if (column.isPresent()) {
-        checkSubqueryColumn(column.get(), node, index, isOrdering(node.path("comparison_type")));
-      }
-    }
-  }
-
-  /** Returns the elements of a row such as {@code (a, b)}, and none for any other expression. */
-  private static List<JsonNode> listRowElements(JsonNode node) {
-    return node.path("function_name").asText().equals("row")
-        ? node.path("arguments").valueStream().map(argument -> argument.path("expression")).toList()
-        : List.of();
-  }
-
-  private void checkSubqueryColumn(Field column, JsonNode subquery, int index, boolean isOrdering) {
-    String query = SqlParser.formatQuery(session, subquery.at("/subquery/node"));
+    String query = addCtes.apply(SqlParser.formatQuery(session, node.at("/subquery/node")));
     List<String> types = listTypes(query);
-    if (index >= types.size() || types.get(index).equals(Sql.formatType(column.type()))) {
+    JsonNode child = node.path("child");
+    List<JsonNode> elements =
+        isRow(child) && types.size() > 1 ? listArguments(child) : List.of(child);
+    if (elements.size() != types.size()) {
       return;
     }
-    String type = types.get(index);
+    for (int index = 0; index < types.size(); index++) {
+      List<Operand> operands =
+          new ArrayList<>(bindOperands(wrapNodes(List.of(elements.get(index)))));
+      String values =
+          "SELECT c%s AS v FROM (%s) AS q(%s)"
+              .formatted(index, query, Sql.formatPositionalNames(types.size()));
+      operands.add(
+          new Operand(
+              "a subquery",
+              ValueType.parseName(session, types.get(index)),
+              values,
+              /* hasSubquery= */ true,
+              /* isInclusiveUpperBound= */ false));
+      new OperandCasts(session, isOrdering(node.path("comparison_type")), /* unifiesTypes= */ true)
+          .checkOperands(operands);
+    }
+  }
+
+  /** Returns no operands if an expression does not bind alone, as in a correlated subquery. */
+  private List<Operand> bindOperands(List<Expression> expressions) {
+    String sql = formatNodes(expressions.stream().map(Expression::node).toList());
+    List<String> types = listTypes(addCtes.apply("SELECT " + sql + " " + fromClause));
+    if (types.size() != expressions.size()) {
+      return List.of();
+    }
+    Map<OperandKey, List<JsonNode>> groups = new LinkedHashMap<>();
+    for (int index = 0; index < types.size(); index++) {
+      Expression expression = expressions.get(index);
+      OperandKey key =
+          new OperandKey(
+              types.get(index),
+              dependsOnRow(expression.node()),
+              expression.isInclusiveUpperBound());
+      groups.computeIfAbsent(key, unused -> new ArrayList<>()).add(expression.node());
+    }
+    return groups.entrySet().stream()
+        .map(group -> createOperand(group.getKey(), group.getValue()))
+        .toList();
+  }
+
+  private Operand createOperand(OperandKey key, List<JsonNode> nodes) {
     String values =
-        "SELECT DISTINCT v FROM (SELECT c%s AS v FROM (%s) AS q(%s)) WHERE v IS NOT NULL"
-            .formatted(index, query, Sql.formatPositionalNames(types.size()));
-    checkArgument(
-        column.type() != PrimitiveType.STRING || session.queryTexts(values + " LIMIT 1").isEmpty(),
-        "Column '%s' is compared with a subquery of type %s, which other strings would also equal; cast it, as in SELECT v::VARCHAR",
-        column,
-        type);
-    // The float 0.1 differs from the double 0.1, which is the type of a fraction in a CSV file.
-    checkArgument(
-        column.type() != PrimitiveType.FLOAT || !type.equals("DOUBLE"),
-        "Column '%s' is compared with a subquery of doubles, which equal few floats; cast them, as in SELECT v::FLOAT",
-        column);
-    if (type.equals("VARCHAR")) {
-      session.queryTexts(values).forEach(text -> checkText(column, text));
-    } else if (Sql.isFloatingPoint(type) && Sql.isExactNumber(Sql.formatType(column.type()))) {
-      // A bound such as an average is approximate, so only an equality must resolve every decimal
-      // place.
-      int scale = !isOrdering && column.type() instanceof DecimalType decimal ? decimal.scale() : 0;
-      double limit = (type.equals("FLOAT") ? 0x1p24 : 0x1p53) / Math.pow(10, scale);
-      List<String> ambiguous =
-          session.queryTexts(values + " AND isfinite(v) AND abs(v) >= " + limit + " LIMIT 1");
-      checkArgument(
-          ambiguous.isEmpty(),
-          "Column '%s' is compared with the floating-point number %s, which several of its values would equal; cast it, as in SELECT v::%s",
-          column,
-          String.join("", ambiguous),
-          Sql.formatType(column.type()));
-    }
+        key.dependsOnRow()
+            ? null
+            : addCtes.apply("SELECT unnest([" + formatNodes(nodes) + "]) AS v");
+    boolean areLiterals = nodes.stream().allMatch(node -> node.has("literal"));
+    return new Operand(
+        Ascii.truncate(formatNodes(nodes.subList(0, 1)), 100, "..."),
+        ValueType.parseName(session, key.type()),
+        values != null && (areLiterals || !listTypes(values).isEmpty()) ? values : null,
+        nodes.stream().anyMatch(node -> node.findValue("subquery_type") != null),
+        key.isInclusiveUpperBound());
   }
 
+  private static boolean dependsOnRow(JsonNode node) {
+    if (node.has("column_names")) {
+      return !ConstantEvaluator.isClockKeyword(node.at("/column_names/0").asText());
+    }
+    return !node.has("cte_map") && node.valueStream().anyMatch(ComparisonRules::dependsOnRow);
+  }
+
+  private static boolean isRow(JsonNode node) {
+    return node.path("function_name").asText().equals("row");
+  }
+
+  private static List<JsonNode> listArguments(JsonNode node) {
+    return node.path("arguments")
+        .valueStream()
+        .map(argument -> argument.path("expression"))
+        .toList();
+  }
+
+  private String formatNodes(List<JsonNode> nodes) {
+    return SqlParser.formatExpressions(session, nodes);
+  }
+
+  /** Returns the column types of {@code query}, or none if it does not bind. */
   private List<String> listTypes(String query) {
-    return session.queryRows("DESCRIBE " + query, row -> row.getString("column_type"));
-  }
-
-  /** Resolves a column, or a struct member, list element or map value inside one. */
-  private Optional<Field> findColumn(JsonNode node) {
-    String type = node.path("type").asText();
-    if (type.equals("STRUCT_EXTRACT") || type.equals("ARRAY_EXTRACT")) {
-      return findColumn(node.at("/children/0"))
-          .flatMap(parent -> findChild(parent, node.at("/children/1/literal/text").asText()));
+    try {
+      return session.queryRows("DESCRIBE " + query, row -> row.getString("column_type"));
+    } catch (IllegalArgumentException e) {
+      return List.of();
     }
-    List<String> names = node.path("column_names").valueStream().map(JsonNode::asText).toList();
-    if (names.isEmpty()) {
-      return Optional.empty();
-    }
-    Optional<Field> field =
-        ConditionTranslator.resolveColumn(schema, "", true, names.subList(0, 1));
-    for (String name : names.subList(1, names.size())) {
-      field = field.flatMap(parent -> findChild(parent, name));
-    }
-    return field;
-  }
-
-  /** Any subscript of a list or map selects its last child, which is the element or the value. */
-  private static Optional<Field> findChild(Field parent, String name) {
-    List<Field> children = parent.type().getChildren();
-    return parent.type() instanceof StructType
-        ? Field.findByName(children, name)
-        : Streams.findLast(children.stream());
   }
 }

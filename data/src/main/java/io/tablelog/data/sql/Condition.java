@@ -38,7 +38,7 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
   public static Condition parseChangeCondition(Session session, Schema schema, String text) {
     JsonNode tree = SqlParser.parseCondition(session, text);
     Condition condition = bindTree(session, schema, text, tree);
-    new ComparisonRules(session, schema).checkTree(tree);
+    ComparisonRules.checkExpression(session, schema, tree);
     return condition;
   }
 
