@@ -6,6 +6,6 @@ Model-made directed tests of 9b1592aa found it.
 
 **Cause.** Quotes were always read by RFC 4180, but database dumps quote nothing.
 
-**Fix.** `QuoteAmbiguity` refuses a file with tabs or bars if a quoted field spans lines, and every line of the file has the header's field count. A spreadsheet's line breaks leave shorter lines, and still load. Quotes within one line are always read as quoting, because spreadsheets write them in most files.
+**Fix.** `QuoteAmbiguity` refuses a file with tabs or bars if a quoted field spans lines, and every line of the file has the header's field count. A spreadsheet's line breaks leave shorter lines, and still load. Quotes within one line have [their own rule](bug-rows-tsv-literal-quotes-removed.md).
 
 **Test.** `InputRowsTest.refusesTsvWhoseQuotesMayBeLiteral`.

@@ -251,6 +251,34 @@ class InputRowsTest extends WarehouseTest {
   }
 
   @Test
+  void refusesTsvThatQuotesOnlySomeOfSimilarValues() throws IOException {
+    Table table = createTable("id int, title string");
+    for (String lines : List.of("1\t\"Heroes\"\n2\tLow\n", "1\t\"Yes, sir\"\n2\t12\" single\n")) {
+      Path dump = writeFile("dump.tsv", "id\ttitle\n" + lines);
+      assertThatThrownBy(() -> appendFile(table, dump))
+          .hasMessageContainingAll("line 2", "ambiguous");
+    }
+
+    appendFile(table, writeFile("a.tsv", "id\ttitle\n1\t\"a\"\n2\t\"b\"\n3\t\n"));
+    appendFile(
+        table, writeFile("b.tsv", "id\ttitle\n4\t\"c, d\"\n5\te\n6\t\"\"\"f\"\"\"\n7\t\"\"\n"));
+    appendFile(table, writeFile("c.tsv", "\"id\"\ttitle\n8\t\"g\"\n9\th\n"));
+    appendFile(table, writeFile("d.tsv", "id\ttitle\n0\t12\" single\n"));
+    assertThat(readTable())
+        .containsExactly(
+            "0|12\" single",
+            "1|a",
+            "2|b",
+            "3|NULL",
+            "4|c, d",
+            "5|e",
+            "6|\"f\"",
+            "7|",
+            "8|g",
+            "9|h");
+  }
+
+  @Test
   void reportsSkippedRowsOfEmptyFields() throws IOException {
     Table table = createTable("id int, tag string");
     PrintStream original = System.err;

@@ -8,6 +8,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvDialect(String delimiter, boolean padded) {
   /** An unquoted empty field is null. */
-  record CsvRecord(List<@Nullable String> fields, boolean hasQuotes, long lineNumber, int length)
-      implements RecordPipeline.TextRecord {}
+  record CsvRecord(List<@Nullable String> fields, BitSet quotedIndexes, long lineNumber, int length)
+      implements RecordPipeline.TextRecord {
+    boolean hasQuotes() {
+      return !quotedIndexes.isEmpty();
+    }
+  }
 
   /**
    * Returns the records of {@code text}, which {@code precedingLineCount} lines precede in its
@@ -62,7 +67,7 @@ record CsvDialect(String delimiter, boolean padded) {
     private final boolean padded;
     private final long precedingLineCount;
     private List<@Nullable String> fields = new ArrayList<>();
-    private boolean hasQuotes;
+    private BitSet quotedIndexes = new BitSet();
     private int recordLength;
 
     RecordHandler(boolean padded, long precedingLineCount) {
@@ -77,13 +82,13 @@ record CsvDialect(String delimiter, boolean padded) {
     @Override
     protected void handleBegin(long startingLineNumber) {
       fields = new ArrayList<>(fields.size());
-      hasQuotes = false;
+      quotedIndexes = new BitSet();
       recordLength = 0;
     }
 
     @Override
     protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
-      hasQuotes |= quoted;
+      quotedIndexes.set(index, quoted);
       recordLength += length + 1;
       if (recordLength > TextFiles.MAX_RECORD_LENGTH) {
         throw new CsvParseException("recordLength=" + recordLength + " exceeds the limit");
@@ -97,7 +102,7 @@ record CsvDialect(String delimiter, boolean padded) {
 
     @Override
     protected CsvRecord buildRecord() {
-      return new CsvRecord(fields, hasQuotes, getLineNumber(), recordLength);
+      return new CsvRecord(fields, quotedIndexes, getLineNumber(), recordLength);
     }
   }
 }

@@ -2,28 +2,51 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.tablelog.data.input.CsvDialect.CsvRecord;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Detects a file that is valid both with quoting and without, and has other rows in each reading.
  * Database dumps delimit with tabs or bars and quote nothing, so two literal quotes would join the
- * rows between them.
+ * rows between them, or vanish from the ends of a value.
+ *
+ * <p>Quotes within one line are taken for quoting if a writer that quotes could have made the file.
+ * Such a writer quotes every value that has a quote, and either all or none of a column's values
+ * that need no quotes.
  */
 final class QuoteAmbiguity {
   private static final Set<String> DUMP_DELIMITERS = Set.of("\t", "|");
 
+  /** The characters for which some writer quotes a value. */
+  private static final CharMatcher SPECIAL_CHARACTERS =
+      CharMatcher.anyOf(",;|\t\r\n\"\\#").precomputed();
+
   private final CsvHeader header;
+  private final String nullText;
   private boolean mayBeUnquoted;
 
   /** The first line of the first record that has several, or 0. */
   private long joinedLineNumber;
 
-  QuoteAmbiguity(CsvHeader header) {
+  /** The first line that has a quoted field, or 0. */
+  private long quotedLineNumber;
+
+  private boolean hasQuoteInUnquotedField;
+
+  /** For each column, the first line on which its value has quotes that it does not need, or 0. */
+  private final long[] needlessQuoteLineNumbers;
+
+  private final BitSet columnsWithUnquotedValue = new BitSet();
+
+  QuoteAmbiguity(CsvHeader header, String nullText) {
     this.header = header;
+    this.nullText = nullText;
+    this.needlessQuoteLineNumbers = new long[header.names().size()];
     this.mayBeUnquoted =
         DUMP_DELIMITERS.contains(header.dialect().delimiter())
             && header.names().size() > 1
@@ -31,8 +54,15 @@ final class QuoteAmbiguity {
   }
 
   void addRecord(CsvRecord record) {
-    if (!mayBeUnquoted || !record.hasQuotes()) {
+    if (!mayBeUnquoted) {
       return;
+    }
+    addFields(record);
+    if (!record.hasQuotes()) {
+      return;
+    }
+    if (quotedLineNumber == 0) {
+      quotedLineNumber = record.lineNumber();
     }
     String delimiter = header.dialect().delimiter();
     // The added quotes keep a first or last line that has only a quote from being empty.
@@ -47,11 +77,39 @@ final class QuoteAmbiguity {
     }
   }
 
+  private void addFields(CsvRecord record) {
+    int fieldCount = Math.min(record.fields().size(), needlessQuoteLineNumbers.length);
+    for (int index = 0; index < fieldCount; index++) {
+      String field = record.fields().get(index);
+      if (field == null || field.isEmpty() || field.equals(nullText)) {
+        continue;
+      }
+      if (!record.quotedIndexes().get(index)) {
+        columnsWithUnquotedValue.set(index);
+        hasQuoteInUnquotedField |= field.indexOf('"') >= 0;
+      } else if (needlessQuoteLineNumbers[index] == 0
+          && SPECIAL_CHARACTERS.matchesNoneOf(field)
+          && field.equals(field.strip())) {
+        needlessQuoteLineNumbers[index] = record.lineNumber();
+      }
+    }
+  }
+
   /** Throws {@link IllegalArgumentException} if the records of the whole file are ambiguous. */
   void checkRecords() {
     checkArgument(
         !mayBeUnquoted || joinedLineNumber == 0,
         "line %s: the quotes are ambiguous, because each line of the quoted field is also a complete row. If they enclose one field, quote a name in the header. If they are part of the values, double them and quote those values",
         joinedLineNumber);
+    long lineNumber =
+        columnsWithUnquotedValue.stream()
+            .mapToLong(index -> needlessQuoteLineNumbers[index])
+            .filter(number -> number > 0)
+            .min()
+            .orElse(hasQuoteInUnquotedField ? quotedLineNumber : 0);
+    checkArgument(
+        !mayBeUnquoted || lineNumber == 0,
+        "line %s: the quotes are ambiguous, because the file leaves similar values unquoted. If they enclose the field, quote a name in the header. If they are part of the value, double them and quote that value",
+        lineNumber);
   }
 }
