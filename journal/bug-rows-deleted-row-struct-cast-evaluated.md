@@ -1,7 +1,5 @@
 # A cast of a struct member was evaluated on deleted rows
 
-**Partly open:** `epoch_ns(day)` and `LIKE ... ESCAPE column` can still fail on a deleted value, until `compact --all` removes it.
-
 A model tester found it while testing the fix of `rows-deleted-row-evaluated`.
 
 **Symptom.** A query or delete with `address.zip::INT > 1500` failed, and printed the value of a deleted row.
@@ -10,8 +8,12 @@ A model tester found it while testing the fix of `rows-deleted-row-evaluated`.
 
 **Fix.** Struct columns of files with deleted rows pass through an optimizer barrier. A scan of such files reads all members of a struct that it uses, and prunes no row groups by them.
 
+The other two cannot be excluded function by function. The error of a statement on files with deleted rows is therefore discarded. The statement runs again on a temporary table of the live rows, so DuckDB has neither the deleted values nor their bounds. That table has plain columns, so guarded casts work, and [pipes are copied first](bug-rows-query-pipe-returns-no-rows.md). A row change restarts as a whole, because the error ends the transaction that freezes its clock.
+
+**Cost.** None for a query, update or delete that succeeds. One that fails first copies the used columns of those files. An overwrite always does, because its source may be readable only once.
+
 **Failed attempts.** `OFFSET 0` in the view fixed none of the three. A barrier on every column fixed `ESCAPE` but not `epoch_ns`, and slowed a lookup in 4 million rows from 25 to 202 ms. Disabling statistics propagation fixed only `epoch_ns`; it affects every query, and was not tested further.
 
 A barrier and a lambda on every column, in row changes and in a second attempt of a failed query, fixed all three. It was undone, because it broke [guarded casts](bug-rows-guarded-cast-fails-after-delete.md) and [piped input](bug-rows-query-retry-reads-drained-pipe.md).
 
-**Test.** `QueryTest.castsNoStructMemberOfDeletedRow`, and the expected failure `evaluatesNoFailingFunctionOnDeletedRow`.
+**Test.** `QueryTest.castsNoStructMemberOfDeletedRow`, `evaluatesNoFailingFunctionOnDeletedRow` and `guardsCastBesideFunctionThatFailsOnDeletedRow`.

@@ -4,5 +4,5 @@
 - **Symptom:** After any delete, `kind = 'age' AND value::INT < 18` failed on a row that the first term excludes.
 - **Cause:** A fix hid all columns of files with deleted rows from the optimizer.
 - **Fix:** That [attempt](bug-rows-deleted-row-struct-cast-evaluated.md) is undone.
-- **Cost:** Its bug is open again.
-- **Test:** `QueryTest.deletesByAGuardedCastAfterAnotherDelete`, which was not run before the fix
+- **Cost:** None. Its bug has another fix.
+- **Test:** `QueryTest.deletesByAGuardedCastAfterAnotherDelete`, which fails with that attempt applied again

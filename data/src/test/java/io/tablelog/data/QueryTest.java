@@ -1,9 +1,9 @@
 package io.tablelog.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.expression.Predicates;
@@ -15,13 +15,14 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.input.RowSource;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.sql.Condition;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.testing.KnownBugs;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
@@ -329,12 +330,38 @@ class QueryTest extends WarehouseTest {
             "id,day,v\n1,9999-12-31,xx\n2,2024-01-01,x\n3,2024-01-02,y\n4,2024-01-03,z\n"));
     engine.deleteRows(table, "id = 1").commitWithoutBatchId();
     for (String condition : List.of("epoch_ns(day) > 0", "'a' LIKE 'a' ESCAPE v")) {
-      KnownBugs.expectFailure(
-          "rows-deleted-row-struct-cast-evaluated",
-          () ->
-              assertThatCode(() -> queryRows("SELECT count(*) FROM t WHERE " + condition))
-                  .doesNotThrowAnyException());
+      assertThat(queryRows("SELECT count(*) FROM t WHERE " + condition))
+          .containsExactly(List.of(3L));
     }
+    engine
+        .updateRows(table, Map.of("id", "epoch_ns(day) % 10 + 9"), "id <> 2 AND v = 'z'")
+        .commitWithoutBatchId();
+    engine.deleteRows(table, "id < 3 AND 'a' LIKE 'a' ESCAPE v").commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("3|2024-01-02|y", "9|2024-01-03|z");
+  }
+
+  @Test
+  void guardsCastBesideFunctionThatFailsOnDeletedRow() throws Exception {
+    Table table = createTable("kind string, v string, day date");
+    String rows =
+        "kind,v,day\nname,secret,9999-12-31\nname,ann,2024-01-01\nage,9,2024-01-01\nage,40,2024-01-01\nage,50,2024-01-01\n";
+    appendFile(table, writeFile("rows.csv", rows));
+    engine.deleteRows(table, "v = 'secret'").commitWithoutBatchId();
+    String condition = "kind = 'age' AND v::INT < 18 AND epoch_ns(day) > 0";
+
+    assertThat(queryRows("SELECT v FROM t WHERE " + condition)).containsExactly(List.of("9"));
+    assertThatThrownBy(() -> queryRows("FROM t WHERE epoch_ns(day) > 0 AND v::INT > 0"))
+        .hasMessageContaining("ann")
+        .satisfies(e -> assertThat(Throwables.getStackTraceAsString(e)).doesNotContain("9999-"));
+    engine
+        .overwriteRows(
+            table,
+            RowSource.ofRows(List.of(List.of("age", "7", LocalDate.of(2024, 1, 1)))),
+            condition)
+        .commitWithoutBatchId();
+    engine.deleteRows(table, condition.replace("< 18", "> 45")).commitWithoutBatchId();
+    assertThat(queryRows("SELECT v FROM t ORDER BY v"))
+        .containsExactly(List.of("40"), List.of("7"), List.of("ann"));
   }
 
   @Test

@@ -49,6 +49,8 @@ public abstract class TableJob extends Job {
     for (int attempt = 1; ; attempt++) {
       try {
         return runAttempt(batch);
+      } catch (JobRestartException e) {
+        attempt--;
       } catch (LeaseClosedException | SchemaChangedException | CommitConflictException e) {
         if (attempt == MAX_ATTEMPT_COUNT
             || (e instanceof CommitConflictException && redoesConflicts())) {

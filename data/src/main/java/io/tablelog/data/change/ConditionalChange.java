@@ -19,6 +19,7 @@ import io.tablelog.data.input.RowSource;
 import io.tablelog.data.sql.Assignments;
 import io.tablelog.data.sql.Condition;
 import io.tablelog.data.staging.InputRows;
+import io.tablelog.jobs.JobRestartException;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
@@ -58,6 +60,8 @@ final class ConditionalChange extends LocalStatement {
   private final ScanScope scope;
   private final List<DataFile> addedFiles;
   private final @Nullable PredicateFilter filter;
+  private final AtomicBoolean requiresCopy;
+  private final boolean copiesLiveRows;
   private final Map<String, SelectedRows> selectionsByPath = new ConcurrentHashMap<>();
 
   /** The selected positions of one file. Their new values start at {@code firstRow} of a result. */
@@ -67,6 +71,8 @@ final class ConditionalChange extends LocalStatement {
    * Parses the statement, and writes the {@code replacement} of an overwrite.
    *
    * @param assignmentTexts SQL expressions by column name, or none to delete rows
+   * @param requiresCopy shared by the attempts of one job, and set once one of them may have failed
+   *     on a deleted row; see {@link LocalFiles#createView}
    */
   ConditionalChange(
       Session session,
@@ -74,8 +80,11 @@ final class ConditionalChange extends LocalStatement {
       TableWrite write,
       String conditionText,
       Map<String, String> assignmentTexts,
-      @Nullable RowSource replacement) {
+      @Nullable RowSource replacement,
+      AtomicBoolean requiresCopy) {
     super(session, table, write.getDefinition());
+    this.requiresCopy = requiresCopy;
+    copiesLiveRows = requiresCopy.get();
     Schema schema = definition.getSchema();
     session.freezeClock();
     condition = Condition.parseChangeCondition(session, schema, conditionText);
@@ -145,6 +154,9 @@ final class ConditionalChange extends LocalStatement {
    * Uses the statement's only connection, on which the clock is frozen. DuckDB uses all threads.
    */
   private synchronized QueryFile evaluateRows(List<DataFile> files) {
+    if (requiresCopy.get() && !copiesLiveRows) {
+      throw new JobRestartException();
+    }
     Map<DataFile, Integer> fileNumbers = new HashMap<>();
     files.forEach(file -> fileNumbers.put(file, fileNumbers.size()));
     List<Field> fields = new ArrayList<>(List.of(ADDRESS));
@@ -158,15 +170,28 @@ final class ConditionalChange extends LocalStatement {
           columns.add(sql + " AS " + quoteName(field.name()));
         });
     try (LocalFiles local = new LocalFiles(session, table, scope, files)) {
-      String rows =
-          local.selectRowsWithPositions(
-              files, Map.of(FILE_NUMBER, file -> requireNonNull(fileNumbers.get(file))));
-      LocalFiles.createView(session, TARGET_VIEW, rows, files);
-      return QueryFile.writeFile(
-          this,
-          "SELECT %s FROM %s WHERE %s ORDER BY 1"
-              .formatted(String.join(", ", columns), TARGET_VIEW, condition.sql()),
-          fields);
+      LocalFiles.createView(
+          session,
+          TARGET_VIEW,
+          group ->
+              local.selectRowsWithPositions(
+                  group, Map.of(FILE_NUMBER, file -> requireNonNull(fileNumbers.get(file)))),
+          files,
+          copiesLiveRows);
+      try {
+        return QueryFile.writeFile(
+            this,
+            "SELECT %s FROM %s WHERE %s ORDER BY 1"
+                .formatted(String.join(", ", columns), TARGET_VIEW, condition.sql()),
+            fields);
+      } catch (RuntimeException e) {
+        if (copiesLiveRows || !LocalFiles.hasDeletedRows(files)) {
+          throw e;
+        }
+        // The error has ended the session's transaction, and with it the frozen clock.
+        requiresCopy.set(true);
+        throw new JobRestartException();
+      }
     }
   }
 

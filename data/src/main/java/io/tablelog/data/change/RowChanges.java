@@ -14,6 +14,7 @@ import io.tablelog.planner.RowChangeJob;
 import io.tablelog.planner.engine.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 
 /** Creates the jobs that change the rows of {@code table}. */
@@ -26,25 +27,31 @@ public record RowChanges(Database database, Table table, RedoPolicy policy) {
   }
 
   public Job createDelete(String condition) {
+    AtomicBoolean requiresCopy = new AtomicBoolean();
     return createJob(
         "delete",
         (session, write) ->
-            new ConditionalChange(session, table, write, condition, Map.of(), null));
+            new ConditionalChange(session, table, write, condition, Map.of(), null, requiresCopy));
   }
 
   public Job createOverwrite(RowSource source, String condition) {
+    // A restart would read the source again, which not every source permits.
+    AtomicBoolean requiresCopy = new AtomicBoolean(true);
     return createJob(
         "overwrite",
         (session, write) ->
-            new ConditionalChange(session, table, write, condition, Map.of(), source));
+            new ConditionalChange(
+                session, table, write, condition, Map.of(), source, requiresCopy));
   }
 
   public Job createUpdate(Map<String, String> assignments, String condition) {
     checkArgument(!assignments.isEmpty(), "An update requires at least one assignment");
     Map<String, String> copy = ImmutableMap.copyOf(assignments);
+    AtomicBoolean requiresCopy = new AtomicBoolean();
     return createJob(
         "update",
-        (session, write) -> new ConditionalChange(session, table, write, condition, copy, null));
+        (session, write) ->
+            new ConditionalChange(session, table, write, condition, copy, null, requiresCopy));
   }
 
   private Job createJob(String operation, BiFunction<Session, Transaction, Statement> factory) {

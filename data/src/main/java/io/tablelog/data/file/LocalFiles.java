@@ -119,16 +119,42 @@ public final class LocalFiles implements AutoCloseable {
   }
 
   /**
-   * Defines a view of {@code rows}, a query of this class for {@code files}. A user's SQL must read
-   * the view, or DuckDB would evaluate its filters on deleted rows, where they can fail.
+   * Defines a view of the live rows of {@code files}. A user's SQL must read the view, or DuckDB
+   * would evaluate its filters on deleted rows, where they can fail.
+   *
+   * <p>DuckDB still evaluates a few functions on the deleted rows of a view that copies nothing. A
+   * caller must discard the error of a statement on such a view, and repeat it with a copy.
+   *
+   * @param selectRows returns a query of this class for some of {@code files}
+   * @param copiesLiveRows whether files with deleted rows are first copied without those rows
    */
-  public static void createView(Session session, String name, String rows, List<DataFile> files) {
+  public static void createView(
+      Session session,
+      String name,
+      Function<List<DataFile>, String> selectRows,
+      List<DataFile> files,
+      boolean copiesLiveRows) {
+    if (!copiesLiveRows || !hasDeletedRows(files)) {
+      session.executeSql(
+          "CREATE OR REPLACE TEMP %s VIEW %s AS %s"
+              .formatted(
+                  hasDeletedRows(files) ? "SECURE" : "", quoteName(name), selectRows.apply(files)));
+      return;
+    }
+    String copy = quoteName(name + " live rows");
+    List<DataFile> copied = files.stream().filter(file -> file.getDeletedRowCount() > 0).toList();
+    List<DataFile> others = files.stream().filter(file -> file.getDeletedRowCount() == 0).toList();
     session.executeSql(
-        "CREATE OR REPLACE TEMP %s VIEW %s AS %s"
-            .formatted(hasDeletedRows(files) ? "SECURE" : "", quoteName(name), rows));
+        "CREATE OR REPLACE TEMP TABLE %s AS %s".formatted(copy, selectRows.apply(copied)));
+    session.executeSql(
+        "CREATE OR REPLACE TEMP VIEW %s AS FROM %s%s"
+            .formatted(
+                quoteName(name),
+                copy,
+                others.isEmpty() ? "" : " UNION ALL (" + selectRows.apply(others) + ")"));
   }
 
-  private static boolean hasDeletedRows(List<DataFile> files) {
+  public static boolean hasDeletedRows(List<DataFile> files) {
     return files.stream().anyMatch(file -> file.getDeletedRowCount() > 0);
   }
 

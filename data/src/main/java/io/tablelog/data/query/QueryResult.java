@@ -39,11 +39,12 @@ public final class QueryResult implements Iterable<List<@Nullable Object>>, Auto
   /**
    * Runs {@code sql} to completion and ends the session's transaction. The driver's streaming
    * results are not used, because they lose the message of an error.
+   *
+   * @param types the type of each column of {@code sql}
    */
-  QueryResult(Session session, String sql, List<Scan> scans) {
+  QueryResult(Session session, String sql, Map<String, String> types, List<Scan> scans) {
     this.session = session;
     this.scans = List.copyOf(scans);
-    Map<String, String> types = session.describeQuery("FROM query(" + quoteText(sql) + ")");
     columnNames = List.copyOf(types.keySet());
     columns = types.values().stream().map(type -> new ResultColumn(session, type)).toList();
     String expressions =

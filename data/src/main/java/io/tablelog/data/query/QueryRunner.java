@@ -13,6 +13,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
+import io.tablelog.data.engine.Sql;
 import io.tablelog.data.file.LocalFiles;
 import io.tablelog.data.file.ScanScope;
 import io.tablelog.data.sql.SelectStatement;
@@ -25,36 +26,52 @@ import java.util.function.Function;
 
 /** Runs a SELECT statement over views of the files that the log says may match. */
 public final class QueryRunner {
-  private QueryRunner() {}
+  private final Session session;
+  private final SelectStatement statement;
+  private final List<Source> sources = new ArrayList<>();
+  private boolean hasDeletedRows;
+
+  private record Source(Table table, Snapshot snapshot) {}
+
+  private QueryRunner(Session session, String sql) {
+    this.session = session;
+    this.statement = new SelectStatement(session, sql);
+  }
 
   /** Reads each table of the statement at the one version that {@code snapshotSelector} returns. */
   public static QueryResult runQuery(
       Database database, Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
     Session session = database.openSession();
     try {
-      session.freezeClock();
       // With late materialization, DuckDB 2.0.0 fails on ORDER BY with LIMIT over file_index.
       session.executeSql("SET late_materialization_max_rows = 0");
-      SelectStatement statement = new SelectStatement(session, sql);
-      List<QueryResult.Scan> scans = new ArrayList<>();
-      Map<String, String> viewNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-      for (String name : statement.getTableNames()) {
-        findTable(catalog, statement, name)
-            .ifPresent(
-                table ->
-                    scans.add(
-                        createView(
-                            session, statement, table, snapshotSelector.apply(table), viewNames)));
-      }
-      return new QueryResult(session, sql, scans);
+      QueryRunner runner = new QueryRunner(session, sql);
+      runner.selectSnapshots(catalog, snapshotSelector);
+      return runner.runStatement(/* copiesLiveRows= */ false);
     } catch (RuntimeException e) {
       session.close();
       throw e;
     }
   }
 
-  private static Optional<Table> findTable(
-      Catalog catalog, SelectStatement statement, String name) {
+  private void selectSnapshots(Catalog catalog, Function<Table, Snapshot> snapshotSelector) {
+    Map<String, String> viewNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : statement.getTableNames()) {
+      findTable(catalog, name)
+          .ifPresent(
+              table -> {
+                String otherName = viewNames.put(table.getName(), table.getName());
+                checkArgument(
+                    otherName == null,
+                    "One query cannot read the tables %s and %s, because SQL ignores the letter case of names",
+                    otherName,
+                    table.getName());
+                sources.add(new Source(table, snapshotSelector.apply(table)));
+              });
+    }
+  }
+
+  private Optional<Table> findTable(Catalog catalog, String name) {
     if (!TableNames.isValid(name)) {
       // DuckDB reads a name such as 'keys.csv' as a file.
       return Optional.empty();
@@ -69,28 +86,44 @@ public final class QueryRunner {
     }
   }
 
-  private static QueryResult.Scan createView(
-      Session session,
-      SelectStatement statement,
-      Table table,
-      Snapshot snapshot,
-      Map<String, String> viewNames) {
-    String otherName = viewNames.put(table.getName(), table.getName());
-    checkArgument(
-        otherName == null,
-        "One query cannot read the tables %s and %s, because SQL ignores the letter case of names",
-        otherName,
-        table.getName());
-    TableDefinition definition = snapshot.getDefinition();
+  private QueryResult runStatement(boolean copiesLiveRows) {
+    session.freezeClock();
+    List<QueryResult.Scan> scans = new ArrayList<>();
+    List<LocalFiles> downloads = new ArrayList<>();
+    for (Source source : sources) {
+      scans.add(createView(source, copiesLiveRows, downloads));
+    }
+    // Binding evaluates no row, so its errors are final.
+    Map<String, String> types =
+        session.describeQuery("FROM query(" + Sql.quoteText(statement.getSql()) + ")");
+    try {
+      // The session deletes the downloads when the result is closed.
+      return new QueryResult(session, statement.getSql(), types, scans);
+    } catch (RuntimeException e) {
+      if (copiesLiveRows || !hasDeletedRows) {
+        throw e;
+      }
+      // The error may come from a deleted row, and show its value.
+      downloads.forEach(LocalFiles::close);
+      session.executeSql("ROLLBACK");
+      return runStatement(/* copiesLiveRows= */ true);
+    }
+  }
+
+  private QueryResult.Scan createView(
+      Source source, boolean copiesLiveRows, List<LocalFiles> downloads) {
+    String name = source.table().getName();
+    TableDefinition definition = source.snapshot().getDefinition();
     Schema schema = definition.getSchema();
-    Predicate predicate = statement.derivePredicate(table.getName(), schema);
-    List<DataFile> files = snapshot.scanFiles(predicate);
+    Predicate predicate = statement.derivePredicate(name, schema);
+    List<DataFile> files = source.snapshot().scanFiles(predicate);
     ScanScope scope =
         ScanScope.ofColumns(definition, statement.findUsedColumns(schema))
             .withPredicate(predicate.bindToSchema(schema));
-    // The session deletes the downloads when the result is closed.
-    String rows = new LocalFiles(session, table, scope, files).selectRows(files);
-    LocalFiles.createView(session, table.getName(), rows, files);
-    return new QueryResult.Scan(table.getName(), snapshot.getVersion(), files.size());
+    LocalFiles local = new LocalFiles(session, source.table(), scope, files);
+    downloads.add(local);
+    hasDeletedRows |= LocalFiles.hasDeletedRows(files);
+    LocalFiles.createView(session, name, local::selectRows, files, copiesLiveRows);
+    return new QueryResult.Scan(name, source.snapshot().getVersion(), files.size());
   }
 }

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 /** The tables that a SELECT statement reads, and the rows of each that can affect its result. */
 public final class SelectStatement {
   private final Session session;
+  private final String sql;
   private final ColumnUsage columnUsage;
   private final List<JsonNode> tableReferences = new ArrayList<>();
   private final Set<String> tableNames = new TreeSet<>();
@@ -26,12 +27,21 @@ public final class SelectStatement {
       new IdentityHashMap<>();
   private final Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. */
+  /**
+   * Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. Copies
+   * the pipes that it reads into the directory of {@code session}.
+   */
   public SelectStatement(Session session, String sql) {
     this.session = session;
     JsonNode tree = SqlParser.parseSelect(session, sql);
+    this.sql = PipeCopies.replacePipes(session, tree) ? SqlParser.formatQuery(session, tree) : sql;
     this.columnUsage = new ColumnUsage(tree);
     visitNode(tree, Set.of());
+  }
+
+  /** Returns the statement in a form that can run more than once. */
+  public String getSql() {
+    return sql;
   }
 
   /** Returns a superset of the columns of {@code schema} that the statement reads. */
