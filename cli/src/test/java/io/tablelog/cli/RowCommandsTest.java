@@ -7,6 +7,7 @@ import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,42 @@ class RowCommandsTest {
     assertThat(runner.runJson("query", "FROM u").get(0).get("start").asText())
         .startsWith("2026-05-05")
         .contains("14:00");
+
+    assertThat(runner.runText("import", "u", lake, "--time-zone=-04:00")).contains("Already");
+    assertThat(runner.runFailure(3, "import", "u", lake, "--time-zone=UTC"))
+        .contains("earlier import");
+  }
+
+  @Test
+  void repeatsImportInAnotherTimeZoneIfFilesStoreThePartition() throws Exception {
+    Path partition = Files.createDirectories(directory.resolve("lake/v=2026-05-05 10%3A00%3A00"));
+    try (var connection = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT TIMESTAMPTZ '2026-05-05 10:00:00Z' AS v) TO '%s/0.parquet'"
+              .formatted(partition));
+    }
+    runner.runText("create", "u", "--schema", "v timestamp", "--partition-by", "v");
+    String lake = directory.resolve("lake").toString();
+    runner.runText("import", "u", lake);
+    assertThat(runner.runText("import", "u", lake, "--time-zone=Asia/Tokyo")).contains("Already");
+  }
+
+  @Test
+  void assignsToQuotedColumn() throws IOException {
+    runner.runText("create", "u", "--schema", "id int, \"a=b\" int, \"unit price\" int");
+    runner.runText("append", "u", writeFile("a.csv", "id\n1\n"), "--no-batch-id");
+    runner.runText(
+        "update",
+        "u",
+        "--set=\"id\"=2",
+        "--set",
+        " \"a=b\" = \"id\" + 2",
+        "--set=unit price=4",
+        "--where=true",
+        "--no-batch-id");
+    assertThat(runner.runJson("query", "FROM u").get(0).toString())
+        .isEqualTo("{\"id\":2,\"a=b\":3,\"unit price\":4}");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tablelog.cli.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import io.tablelog.cli.table.QuotedNames;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
@@ -40,12 +41,17 @@ public final class UpdateCommand extends JobCommand {
   Job createJob(DataEngine engine, Table table) {
     Map<String, String> expressions = new LinkedHashMap<>();
     for (String assignment : assignments) {
-      List<String> parts = Splitter.on('=').limit(2).trimResults().splitToList(assignment);
-      checkArgument(parts.size() == 2, "--set '%s' is not of the form COLUMN=SQL", assignment);
       checkArgument(
-          expressions.put(parts.get(0), parts.get(1)) == null,
+          assignment.contains("="), "--set '%s' is not of the form COLUMN=SQL", assignment);
+      List<String> parts =
+          assignment.strip().startsWith("\"")
+              ? QuotedNames.parsePair(assignment, '=', List::of)
+              : Splitter.on('=').limit(2).splitToList(assignment);
+      String column = QuotedNames.unquoteName(parts.get(0).strip());
+      checkArgument(
+          expressions.put(column, parts.get(1).strip()) == null,
           "Column '%s' is assigned twice",
-          parts.get(0));
+          column);
     }
     return engine.updateRows(table, expressions, condition, redo.getPolicy());
   }

@@ -1,6 +1,8 @@
 package io.tablelog.cli.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.cli.table.QuotedNames.parsePair;
+import static io.tablelog.cli.table.QuotedNames.unquoteName;
 
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
@@ -9,7 +11,6 @@ import io.tablelog.core.schema.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -116,29 +117,5 @@ public final class AlterCommand extends TableCommand {
         commit,
         commit,
         "the schema is " + table.getSnapshotAt(commit.version()).getDefinition().getSchema());
-  }
-
-  /** Splits at the first {@code separator} outside a double-quoted name. */
-  private static SchemaChange parsePair(
-      String text, char separator, BiFunction<String, String, SchemaChange> factory) {
-    boolean quoted = false;
-    for (int index = 0; index < text.length(); index++) {
-      quoted ^= text.charAt(index) == '"';
-      if (!quoted && text.charAt(index) == separator) {
-        return factory.apply(text.substring(0, index), text.substring(index + 1));
-      }
-    }
-    throw new IllegalArgumentException(
-        "Expected two parts separated by '%s', but got '%s'".formatted(separator, text));
-  }
-
-  /** Removes the quotes of a name that has them. Any other text is the name itself. */
-  private static String unquoteName(String text) {
-    if (!text.startsWith("\"") && !text.startsWith("`")) {
-      return text;
-    }
-    List<String> path = SchemaChange.parsePath(text);
-    checkArgument(path.size() == 1, "Expected one name, but got the path %s", text);
-    return path.get(0);
   }
 }

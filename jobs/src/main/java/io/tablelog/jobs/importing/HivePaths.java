@@ -12,13 +12,18 @@ import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.format.ValueRules;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads partition values from directory names of the form {@code column=value}. */
@@ -87,6 +92,23 @@ final class HivePaths {
       throw new IllegalArgumentException(
           "directory value '%s' does not fit column %s".formatted(text, field), e);
     }
+  }
+
+  /**
+   * Returns the timestamp of the directory in {@code key} that has one of {@code columnNames}, if
+   * it differs between {@code timeZone} and UTC.
+   */
+  static Optional<Instant> findShiftedTimestamp(
+      String key, List<String> columnNames, ZoneId timeZone) {
+    return parsePartitionTexts(key).entrySet().stream()
+        .filter(entry -> columnNames.stream().anyMatch(entry.getKey()::equalsIgnoreCase))
+        .map(entry -> applyTimeZone(entry.getValue(), timeZone))
+        .flatMap(
+            value ->
+                value instanceof ZonedDateTime time && !time.getOffset().equals(ZoneOffset.UTC)
+                    ? Stream.of(time.toInstant())
+                    : Stream.empty())
+        .findFirst();
   }
 
   /** Returns text, unless {@code text} is a date and time without an offset. */

@@ -22,11 +22,17 @@ import org.jspecify.annotations.Nullable;
 public final class ImportJob extends TableJob {
   static final String OPERATION = "import";
 
+  private final FileStores stores;
   private final Supplier<ImportSource> sourceSupplier;
   private final SourceInspector inspector;
 
-  private ImportJob(Table table, Supplier<ImportSource> sourceSupplier, SourceInspector inspector) {
+  private ImportJob(
+      Table table,
+      FileStores stores,
+      Supplier<ImportSource> sourceSupplier,
+      SourceInspector inspector) {
     super(table, OPERATION);
+    this.stores = stores;
     this.sourceSupplier = sourceSupplier;
     this.inspector = inspector;
   }
@@ -34,7 +40,8 @@ public final class ImportJob extends TableJob {
   /** Creates a job that lists {@code location} only if its batch is not committed. */
   public static ImportJob createJob(
       Table table, FileStores stores, String location, SourceInspector inspector) {
-    return new ImportJob(table, () -> ImportSource.listDirectory(stores, location), inspector);
+    return new ImportJob(
+        table, stores, () -> ImportSource.listDirectory(stores, location), inspector);
   }
 
   /**
@@ -74,7 +81,16 @@ public final class ImportJob extends TableJob {
             CreatingImportJob.streamCreations(table.getCatalog(), table.getName(), writerId))
         .orElseGet(
             () ->
-                new ImportJob(table, () -> source, inspector).commitBatch(BatchId.of(writerId, 0)));
+                new ImportJob(table, stores, () -> source, inspector)
+                    .commitBatch(BatchId.of(writerId + deriveTimeZoneSuffix(source), 0)));
+  }
+
+  /** A rerun that would give the files other partition values is not a duplicate. */
+  private String deriveTimeZoneSuffix(ImportSource source) {
+    return inspector
+        .findTimeZone()
+        .map(zone -> source.deriveTimeZoneSuffix(stores, table.getSnapshot().getDefinition(), zone))
+        .orElse("");
   }
 
   /** Returns a duplicate if one of {@code creations} created this incarnation of the table. */

@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -25,6 +26,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -209,6 +211,33 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
     Hasher hasher = Hashing.murmur3_128().newHasher().putString(directory, UTF_8);
     files.forEach(file -> hasher.putString("\n" + file.key(), UTF_8).putLong(file.byteCount()));
     return "import-" + hasher.hash();
+  }
+
+  /**
+   * Returns a suffix for {@link #deriveWriterId} that identifies the partition values that {@code
+   * timeZone} gives the files. It is empty if they equal those of UTC.
+   */
+  String deriveTimeZoneSuffix(FileStores stores, TableDefinition definition, ZoneId timeZone) {
+    StringBuilder values = new StringBuilder();
+    for (Field field : definition.getPartitionFields()) {
+      if (field.type() != PrimitiveType.TIMESTAMP) {
+        continue;
+      }
+      Map<ObjectInfo, String> shiftedValues = new LinkedHashMap<>();
+      for (ObjectInfo file : files) {
+        HivePaths.findShiftedTimestamp(
+                file.key(), definition.getImportedNames(field.id()), timeZone)
+            .ifPresent(instant -> shiftedValues.put(file, instant.toString()));
+      }
+      // The zone does not apply to a file that stores the column. The first footer usually decides.
+      if (shiftedValues.keySet().stream()
+          .map(file -> Transfers.awaitResult(readFooter(stores, file)).getRoot())
+          .anyMatch(
+              root -> root.findChild(field, definition, /* hasFieldIds= */ false).isEmpty())) {
+        shiftedValues.forEach((file, value) -> values.append(file.key()).append(value));
+      }
+    }
+    return values.isEmpty() ? "" : "-" + ImportJournal.hashText(values.toString());
   }
 
   private CompletableFuture<ParquetFooter> readFooter(FileStores stores, ObjectInfo file) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -67,6 +68,11 @@ public final class ResumingInspector implements SourceInspector {
       files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
       return files;
     }
+  }
+
+  @Override
+  public Optional<ZoneId> findTimeZone() {
+    return Optional.ofNullable(timeZone);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tablelog.spark.session.StorageAccess;
 import java.io.Serializable;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
@@ -23,9 +24,14 @@ record ExecutorInspector(StorageAccess storage) implements SourceInspector, Seri
   private static final int FOOTER_CONCURRENCY = 64;
 
   @Override
+  public Optional<ZoneId> findTimeZone() {
+    return Optional.of(DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone()));
+  }
+
+  @Override
   public List<DataFile> inspectFiles(ImportSource source, TableDefinition definition) {
     String directory = source.directory();
-    ZoneId timeZone = DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone());
+    ZoneId timeZone = findTimeZone().orElseThrow();
     // A session may use Kryo for RDD elements, which cannot serialize a record.
     List<Tuple2<String, Long>> listed =
         source.files().stream().map(file -> new Tuple2<>(file.key(), file.byteCount())).toList();
