@@ -10,6 +10,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,6 +114,25 @@ class VerificationReportTest extends DirectModeFixture {
     injectFault(store, "tags/retention_1", fault);
 
     assertThat(table.verifyTable().problems()).singleElement().asString().contains("retention_1");
+  }
+
+  @Test
+  void namesTheLostNewestRetentionAndKeepsItsPeriod() {
+    for (int days : List.of(10, 20)) {
+      var unused = table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ofDays(days)));
+    }
+    injectFault(store, "tags/retention_2", Fault.LOSS);
+
+    assertThat(table.verifyTable().problems()).singleElement().asString().contains("retention_2");
+    assertThat(catalog.getErasureBacklog("tags", CleanupOptions.DEFAULT, Instant.EPOCH).retention())
+        .isEqualTo(Duration.ofDays(20));
+
+    store
+        .putObject(
+            "tags/retention_2",
+            store.getObject("tags/retention_2_barrier").join().orElseThrow().bytes())
+        .join();
+    assertThat(table.verifyTable().problems()).isEmpty();
   }
 
   @Test

@@ -10,12 +10,13 @@ import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
+import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * The longest retention that anybody has chosen for a table. A pass without a retention of its own
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param objectCount how often the period has been increased
  */
 public record StoredRetention(String keyPrefix, int objectCount, Duration period) {
+  private static final String MARKER_SUFFIX = "_barrier";
   private static final StoredRetention INITIAL =
       new StoredRetention(KEY_PREFIX, 0, CleanupOptions.DEFAULT_RETENTION);
   private static final StoredRetention INITIAL_SHORT =
@@ -81,7 +83,7 @@ public record StoredRetention(String keyPrefix, int objectCount, Duration period
     return keyPrefix.equals(RetentionObjects.SHORT_KEY_PREFIX);
   }
 
-  /** Describes the first object that is damaged, or that a later one proves lost. */
+  /** Describes the first object that is damaged, or that its marker or a later one proves lost. */
   public static CompletableFuture<Optional<String>> findDamage(ObjectStore store) {
     return INITIAL
         .findSeriesDamage(store)
@@ -90,31 +92,37 @@ public record StoredRetention(String keyPrefix, int objectCount, Duration period
   }
 
   private CompletableFuture<Optional<String>> findSeriesDamage(ObjectStore store) {
-    CompletableFuture<Optional<String>> loss =
+    return Futures.recoverFailure(
         store
             .listObjects(keyPrefix, "")
             .thenCompose(
-                page ->
-                    readSuccessors(store)
-                        .thenApply(
-                            stored ->
-                                page.objects().stream()
-                                    .flatMap(
-                                        object ->
-                                            Stream.ofNullable(
-                                                Longs.tryParse(
-                                                    object.key().substring(keyPrefix.length()))))
-                                    .filter(number -> number > stored.objectCount())
-                                    .findFirst()
-                                    .map(
-                                        number ->
-                                            "Object %s is missing, although %s%d exists"
-                                                .formatted(
-                                                    stored.getSuccessorKey(), keyPrefix, number))));
-    return Futures.recoverFailure(
-        loss,
+                page -> findLoss(store, page.objects().stream().map(ObjectInfo::key).toList())),
         IllegalStateException.class,
         damage -> completedFuture(Optional.ofNullable(damage.getMessage())));
+  }
+
+  /** Each of {@code listedKeys} was written after all objects up to its number. */
+  private CompletableFuture<Optional<String>> findLoss(ObjectStore store, List<String> listedKeys) {
+    String key = getSuccessorKey();
+    return store
+        .getObject(key)
+        .thenCompose(
+            object ->
+                object.isPresent()
+                    ? parseSuccessor(object.get().bytes()).findLoss(store, listedKeys)
+                    : completedFuture(
+                        listedKeys.stream()
+                            .filter(this::isLaterKey)
+                            .findFirst()
+                            .map(
+                                laterKey ->
+                                    "Object %s is missing, although %s exists; restore it, or copy %s to it"
+                                        .formatted(key, laterKey, key + MARKER_SUFFIX))));
+  }
+
+  private boolean isLaterKey(String key) {
+    Long number = Longs.tryParse(key.substring(keyPrefix.length()).replace(MARKER_SUFFIX, ""));
+    return number != null && number > objectCount;
   }
 
   private CompletableFuture<StoredRetention> raisePeriod(ObjectStore store, Duration chosenPeriod) {
@@ -123,17 +131,18 @@ public record StoredRetention(String keyPrefix, int objectCount, Duration period
       return completedFuture(this);
     }
     return store
-        .createIfAbsent(getSuccessorKey(), Long.toString(chosenMs).getBytes(US_ASCII))
+        .createIfAbsent(getSuccessorKey(), encodePeriod(chosenMs))
         .thenCompose(result -> readSuccessors(store))
         .thenCompose(stored -> stored.raisePeriod(store, chosenPeriod));
   }
 
   /**
    * The writer of an increase may die before its barrier, so a marker object records the barrier.
+   * The marker repeats the period, which therefore survives the loss of either object.
    */
   private CompletableFuture<Void> confirmBarrier(
       ObjectStore store, TableService committer, String tableName) {
-    String markerKey = keyPrefix + objectCount + "_barrier";
+    String markerKey = keyPrefix + objectCount + MARKER_SUFFIX;
     return store
         .headObject(markerKey)
         .thenCompose(
@@ -141,7 +150,8 @@ public record StoredRetention(String keyPrefix, int objectCount, Duration period
                 marker.isPresent()
                     ? completedFuture(null)
                     : commitBarrier(committer, tableName)
-                        .thenCompose(unused -> store.putObject(markerKey, new byte[0])));
+                        .thenCompose(
+                            unused -> store.putObject(markerKey, encodePeriod(period.toMillis()))));
   }
 
   private static CompletableFuture<Void> commitBarrier(TableService committer, String tableName) {
@@ -165,9 +175,18 @@ public record StoredRetention(String keyPrefix, int objectCount, Duration period
         .getObject(getSuccessorKey())
         .thenCompose(
             object ->
+                object.isPresent()
+                    ? completedFuture(object)
+                    : store.getObject(getSuccessorKey() + MARKER_SUFFIX))
+        .thenCompose(
+            object ->
                 object.isEmpty()
                     ? completedFuture(this)
                     : parseSuccessor(object.get().bytes()).readSuccessors(store));
+  }
+
+  private static byte[] encodePeriod(long periodMs) {
+    return Long.toString(periodMs).getBytes(US_ASCII);
   }
 
   private StoredRetention parseSuccessor(byte[] bytes) {
