@@ -11,6 +11,7 @@ import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
+import io.tablelog.server.access.PrincipalResolver;
 import io.tablelog.server.access.StoredPrincipals;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.server.http.HttpListener;
@@ -18,6 +19,7 @@ import io.tablelog.server.iceberg.IcebergEndpoint;
 import io.tablelog.server.maintenance.CleanupSchedule;
 import io.tablelog.server.maintenance.CleanupScheduler;
 import io.tablelog.server.maintenance.IndexPreloader;
+import io.tablelog.server.maintenance.MemberRetentions;
 import io.tablelog.server.maintenance.PeriodicTask;
 import io.tablelog.server.maintenance.Standby;
 import io.tablelog.server.maintenance.WorkerMetrics;
@@ -80,9 +82,11 @@ public final class TableServer implements AutoCloseable {
       WarmUp.runWarmUp(store, scheduler);
     }
 
+    Optional<StoredPrincipals> principals =
+        tokenFile.map(tokens -> new StoredPrincipals(store, tokens));
     Supplier<AccessPolicy> policy =
         tokenFile
-            .map(tokens -> watchTokens(tokens, store, scheduler, closeSteps))
+            .map(tokens -> watchTokens(tokens, principals.orElseThrow(), scheduler, closeSteps))
             .orElse(() -> AccessPolicy.OPEN);
 
     RpcListener rpc =
@@ -107,7 +111,7 @@ public final class TableServer implements AutoCloseable {
     readiness = watchReadiness(store, scheduler, closeSteps);
     RequestGate gate =
         new RequestGate(
-            pool,
+            principals.isPresent() ? new PrincipalResolver(pool, principals.get()) : pool,
             new IndexPreloader(pool, scheduler)::recordPlan,
             readiness,
             settings.limits(),
@@ -182,8 +186,10 @@ public final class TableServer implements AutoCloseable {
   }
 
   private static Supplier<AccessPolicy> watchTokens(
-      TokenFile tokens, ObjectStore store, Scheduler scheduler, Deque<Runnable> closeSteps) {
-    StoredPrincipals principals = new StoredPrincipals(store, tokens);
+      TokenFile tokens,
+      StoredPrincipals principals,
+      Scheduler scheduler,
+      Deque<Runnable> closeSteps) {
     principals
         .mergePrincipals()
         .completeOnTimeout(null, READINESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
@@ -264,12 +270,24 @@ public final class TableServer implements AutoCloseable {
 
   /** Returns the source of the cleanup lags. */
   private Supplier<Map<String, Double>> startCleanup() {
+    MemberRetentions retentions =
+        new MemberRetentions(
+            pool.getStore(),
+            scheduler,
+            address,
+            getMembers(),
+            settings.cleanup().flatMap(CleanupSchedule::retention));
+    closeSteps.push(retentions::close);
+    retentions
+        .publishRetention()
+        .completeOnTimeout(null, READINESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
     if (settings.cleanup().isEmpty()) {
       return Map::of;
     }
     CleanupSchedule schedule = settings.cleanup().get();
     CleanupScheduler cleanup =
-        new CleanupScheduler(pool, scheduler, address, getMembers(), schedule, metrics);
+        new CleanupScheduler(pool, scheduler, address, getMembers(), schedule, retentions, metrics);
     closeSteps.push(cleanup::close);
     return cleanup::computeLagSeconds;
   }

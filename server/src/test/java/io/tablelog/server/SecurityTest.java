@@ -32,6 +32,7 @@ import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
+import io.tablelog.server.access.StoredPrincipals;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.storage.ObjectInfo;
@@ -260,6 +261,24 @@ class SecurityTest extends ServerFixture {
     assertThatThrownBy(() -> afterRestart.renewLease(transactionLeaseId))
         .isInstanceOf(PermissionDeniedException.class);
     assertThatThrownBy(() -> afterRestart.releaseLease(transactionLeaseId))
+        .isInstanceOf(PermissionDeniedException.class);
+  }
+
+  @Test
+  void readsTheStoredPrincipalsBeforeItTakesAFingerprintForUnknown() throws IOException {
+    Table direct =
+        closeLater(Catalog.builder().setObjectStore(store).setToken("new-secret").build())
+            .loadTable(TABLE);
+    long leaseId = direct.openLease(Duration.ofHours(1)).getId();
+    Table other = openAs("other").loadTable(TABLE);
+    other.renewLease(leaseId);
+
+    Path peerTokens =
+        Files.writeString(
+            directory.resolve("peer.json"), "[" + formatGrant("new", TABLE, "write") + "]");
+    new StoredPrincipals(store, new TokenFile(peerTokens)).mergePrincipals().join();
+
+    assertThatThrownBy(() -> other.renewLease(leaseId))
         .isInstanceOf(PermissionDeniedException.class);
   }
 

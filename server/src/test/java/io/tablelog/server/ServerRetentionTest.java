@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerRetentionTest extends ServerFixture {
   @Test
@@ -49,6 +51,44 @@ class ServerRetentionTest extends ServerFixture {
 
     waitUntil(() -> StoredRetention.readRetention(table.getObjectStore()).join().objectCount() > 0);
     assertThat(hasFailed).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(60)
+  void usesTheLastRetentionOfAMemberThatIsDown(boolean keepsRetention) throws Exception {
+    String peerAddress = closeLater(new TcpProxy()).getAddress();
+    TcpProxy proxy = closeLater(new TcpProxy());
+    List<String> members = List.of(peerAddress, proxy.getAddress());
+    ServerSettings.Builder peer =
+        configureServer()
+            .setCleanup(
+                Optional.of(
+                    new CleanupSchedule(Duration.ofHours(1), Optional.of(Duration.ofDays(30)))));
+    peer.setAdvertisedAddress(peerAddress).setMembers(members);
+    TableServer.startServer(peer.build()).close();
+    if (!keepsRetention) {
+      TableServer.startServer(peer.setCleanup(Optional.of(CleanupSchedule.DEFAULT)).build())
+          .close();
+    }
+    TableServer server =
+        startServer(
+            configureServer()
+                .setAdvertisedAddress(proxy.getAddress())
+                .setMembers(members)
+                .setCleanup(
+                    Optional.of(
+                        new CleanupSchedule(Duration.ofMillis(20), Optional.of(Duration.ZERO)))));
+    proxy.setTargetPort(server.getPort());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    appendBatch(table, "writer", 1);
+
+    waitUntil(
+        () ->
+            table.getSnapshot().getOldestRetainedVersion() > 1
+                || StoredRetention.readRetention(table.getObjectStore()).join().objectCount() > 0);
+
+    assertThat(table.getSnapshot().getOldestRetainedVersion()).isEqualTo(keepsRetention ? 1 : 2);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.LeaseRestriction;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.UnknownFingerprintException;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.StateTransition;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +71,9 @@ final class LeaseAccess {
     String principal =
         restriction.getTokens().getPrincipalsByFingerprintMap().get(holder.getTokenFingerprint());
     if (principal == null && restriction.getTokens().getIsIncomplete()) {
+      UnknownFingerprintException cause = new UnknownFingerprintException(lease.getId());
       throw new ServiceException(
-          ServiceException.Code.STORAGE_UNAVAILABLE,
-          "The principal of leaseId=%d has not been read from storage yet"
-              .formatted(lease.getId()));
+          ServiceException.Code.STORAGE_UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
     }
     return principal;
   }

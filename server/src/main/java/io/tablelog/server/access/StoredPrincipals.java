@@ -54,6 +54,30 @@ public final class StoredPrincipals {
     return merge.copy();
   }
 
+  /**
+   * Yields the known principals, with all that were stored before this call. They are marked as
+   * incomplete after a transient storage failure. The future never fails.
+   */
+  CompletableFuture<TokenPrincipals> readPrincipals() {
+    return Futures.callOperation(() -> warehouse.getObject(KEY))
+        .thenAccept(
+            object ->
+                tokens.addPrincipals(
+                    object.map(StoredPrincipals::parsePrincipals).orElse(Map.of()),
+                    /* isComplete= */ true))
+        .handle(
+            (unused, failure) ->
+                TokenPrincipals.newBuilder()
+                    .putAllPrincipalsByFingerprint(tokens.getPolicy().getPrincipals())
+                    .setIsIncomplete(failure != null && !isRefusal(Futures.unwrapFailure(failure)))
+                    .build());
+  }
+
+  /** A missing storage permission must not keep a restored job from committing its files. */
+  private static boolean isRefusal(Throwable failure) {
+    return failure instanceof StorageException refusal && !refusal.isRetryable();
+  }
+
   /** Yields true if another server may have written the object first. */
   private CompletableFuture<Boolean> mergeObject(Optional<StoredObject> object) {
     Map<String, String> stored = object.map(StoredPrincipals::parsePrincipals).orElse(Map.of());
@@ -80,8 +104,7 @@ public final class StoredPrincipals {
   }
 
   private void recordFailure(Throwable failure) {
-    if (failure instanceof StorageException refusal && !refusal.isRetryable()) {
-      // A missing storage permission must not keep a restored job from committing its files.
+    if (isRefusal(failure)) {
       tokens.addPrincipals(Map.of(), /* isComplete= */ true);
     }
     if (!hasFailed) {

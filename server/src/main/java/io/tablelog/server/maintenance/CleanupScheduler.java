@@ -63,6 +63,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final List<String> members;
   private final Duration interval;
   private final CleanupOptions options;
+  private final MemberRetentions memberRetentions;
   private final ServerMetrics metrics;
   private final ErasureMetrics erasureMetrics;
   private final Map<String, TrackedTable> tables = new HashMap<>();
@@ -78,11 +79,13 @@ public final class CleanupScheduler implements AutoCloseable {
       String address,
       List<String> members,
       CleanupSchedule schedule,
+      MemberRetentions memberRetentions,
       ServerMetrics metrics) {
     this.pool = pool;
     this.scheduler = scheduler;
     this.address = address;
     this.members = members;
+    this.memberRetentions = memberRetentions;
     this.interval = schedule.interval();
     this.options =
         schedule
@@ -241,7 +244,10 @@ public final class CleanupScheduler implements AutoCloseable {
       return completedFuture(0L);
     }
     CompletableFuture<Long> deletedCount =
-        Cleaner.runPass(engine, pool, engine.getName(), scheduler, options.withFullSweep(fullSweep))
+        memberRetentions
+            .applyLongestRetention(options.withFullSweep(fullSweep))
+            .thenCompose(
+                applied -> Cleaner.runPass(engine, pool, engine.getName(), scheduler, applied))
             .thenApply(CleanupResult::countDeletedObjects);
     // The backlog matters most while passes fail.
     return deletedCount

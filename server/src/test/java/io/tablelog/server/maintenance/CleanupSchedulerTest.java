@@ -17,6 +17,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -53,6 +54,7 @@ class CleanupSchedulerTest {
             "server",
             List.of("server"),
             CleanupSchedule.DEFAULT,
+            new MemberRetentions(store, scheduler, "server", List.of("server"), Optional.empty()),
             new ServerMetrics(scheduler));
     try {
       String orphanKey = writeOrphan(allocator);
@@ -92,6 +94,7 @@ class CleanupSchedulerTest {
             members.get(1),
             members,
             CleanupSchedule.DEFAULT,
+            new MemberRetentions(store, scheduler, members.get(1), members, Optional.empty()),
             new ServerMetrics(scheduler));
     try {
       wallTime = weeklyTime;
